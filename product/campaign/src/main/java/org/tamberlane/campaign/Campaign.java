@@ -1,0 +1,55 @@
+package org.tamberlane.campaign;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A campaign as its manager defines it.
+ *
+ * @param offer what it bids and on what; the only part that bidders see
+ * @param totalBudget a limit over all its days, if it has one
+ * @param version counts its stored changes from 1; {@link #UNVERSIONED} until the ledger gives it one
+ */
+public record Campaign(
+        Offer offer,
+        String advertiser,
+        Status status,
+        Money dailyBudget,
+        @Nullable Money totalBudget,
+        Pacing pacing,
+        long version) {
+    public static final long UNVERSIONED = 0;
+
+    /** Only an active campaign bids. */
+    public enum Status {
+        ACTIVE,
+        PAUSED,
+        ARCHIVED
+    }
+
+    /** Whether the daily budget is spread over the day or spent as soon as possible. */
+    public enum Pacing {
+        EVEN,
+        ASAP
+    }
+
+    public String id() {
+        return offer.id();
+    }
+
+    public Campaign withVersion(long newVersion) {
+        return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, newVersion);
+    }
+
+    public Campaign withStatus(Status newStatus) {
+        return new Campaign(offer, advertiser, newStatus, dailyBudget, totalBudget, pacing, version);
+    }
+
+    public Campaign withDailyBudget(Money newBudget) {
+        return new Campaign(offer, advertiser, status, newBudget, totalBudget, pacing, version);
+    }
+
+    /** Whether the two differ in nothing but their versions. */
+    public boolean sameSettings(Campaign other) {
+        return equals(other.withVersion(version));
+    }
+}

@@ -1,0 +1,70 @@
+package org.tamberlane.campaign;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** An exact amount of US dollars, in whole nano-dollars. */
+public record Money(long nanos) implements Comparable<Money> {
+    public static final Money ZERO = new Money(0);
+
+    private static final int DECIMALS = 9;
+    private static final int MAX_TEXT_LENGTH = 64;
+
+    /**
+     * Reads a decimal number of dollars, such as {@code 2.50}.
+     *
+     * @throws IllegalArgumentException if it is not a number, or is too fine or too large to hold exactly
+     */
+    public static Money parse(String dollars) {
+        if (dollars.length() > MAX_TEXT_LENGTH) {
+            throw new IllegalArgumentException("is too long for an amount of dollars");
+        }
+        try {
+            return of(new BigDecimal(dollars));
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("must be an amount of dollars such as 2.50, not '" + dollars + "'", e);
+        }
+    }
+
+    /** As {@link #parse}, from a number. */
+    public static Money of(BigDecimal dollars) {
+        BigDecimal shortest = dollars.stripTrailingZeros();
+        if (shortest.scale() > DECIMALS) {
+            throw new IllegalArgumentException("has more than " + DECIMALS + " decimal places");
+        }
+        try {
+            return new Money(shortest.scaleByPowerOfTen(DECIMALS).longValueExact());
+        } catch (ArithmeticException e) {
+            throw new IllegalArgumentException("is too large: the most is " + format(Long.MAX_VALUE), e);
+        }
+    }
+
+    /** Dollars with two to nine decimals, as few as are exact. */
+    public static String format(long nanos) {
+        return trim(BigDecimal.valueOf(nanos, DECIMALS).toPlainString());
+    }
+
+    /** As {@link #format(long)}, for a sum over many campaigns, which can overflow a {@code long}. */
+    public static String format(BigInteger nanos) {
+        return trim(new BigDecimal(nanos, DECIMALS).toPlainString());
+    }
+
+    private static String trim(String nineDecimals) {
+        int end = nineDecimals.length();
+        int centsEnd = end - (DECIMALS - 2);
+        while (end > centsEnd && nineDecimals.charAt(end - 1) == '0') {
+            end--;
+        }
+        return nineDecimals.substring(0, end);
+    }
+
+    @Override
+    public int compareTo(Money other) {
+        return Long.compare(nanos, other.nanos);
+    }
+
+    @Override
+    public String toString() {
+        return format(nanos);
+    }
+}
