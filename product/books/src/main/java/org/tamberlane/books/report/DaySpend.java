@@ -1,0 +1,30 @@
+package org.tamberlane.books.report;
+
+import java.time.LocalDate;
+import java.util.SortedMap;
+
+/**
+ * One campaign's money on one date of its time zone.
+ *
+ * @param budgetNanos what was asked for
+ * @param heldNanos leased out, or bid and awaiting an outcome
+ * @param isFinal whether the day can no longer change
+ */
+public record DaySpend(
+        String campaign,
+        String advertiser,
+        LocalDate day,
+        long budgetNanos,
+        long heldNanos,
+        SortedMap<String, Totals> totalsByExchange,
+        boolean isFinal) {
+
+    public Totals totals() {
+        return totalsByExchange.values().stream().reduce(Totals.NONE, Totals::plus);
+    }
+
+    /** The limit in force. After a cut below committed money, it follows that money down to the budget. */
+    public long limitNanos() {
+        return Math.max(budgetNanos, totals().chargedNanos() + heldNanos);
+    }
+}

@@ -1,0 +1,29 @@
+package org.tamberlane.books.report;
+
+import java.time.LocalDate;
+import java.util.SortedMap;
+
+/**
+ * Where a campaign's money is now, and whether it may bid. Amounts are today's, unless their name says otherwise.
+ *
+ * @param number its number in this shard, by which bidders know it
+ * @param open whether it is active and within its flight
+ * @param awaitingNanos reported as bid, and neither resolved by a notice nor lapsed
+ * @param leasedNanosByRegion granted to brokers, and not yet reported as bid
+ * @param freeNanos what the daily and total budgets still allow to be granted
+ * @param refusedNotices win notices that came past the horizon, over all days
+ */
+public record Standing(
+        int number,
+        boolean open,
+        LocalDate day,
+        long dayStartMillis,
+        long dayEndMillis,
+        long budgetNanos,
+        long chargedNanos,
+        long awaitingNanos,
+        SortedMap<String, Long> leasedNanosByRegion,
+        long freeNanos,
+        long wins,
+        long lifetimeChargedNanos,
+        long refusedNotices) {}
