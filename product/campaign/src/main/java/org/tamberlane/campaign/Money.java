@@ -28,14 +28,14 @@ public record Money(long nanos) implements Comparable<Money> {
 
     /** As {@link #parse}, from a number. */
     public static Money of(BigDecimal dollars) {
-        BigDecimal shortest = dollars.stripTrailingZeros();
-        if (shortest.scale() > DECIMALS) {
-            throw new IllegalArgumentException("has more than " + DECIMALS + " decimal places");
-        }
         try {
+            BigDecimal shortest = dollars.stripTrailingZeros();
+            if (shortest.scale() > DECIMALS) {
+                throw new IllegalArgumentException("has more than " + DECIMALS + " decimal places");
+            }
             return new Money(shortest.scaleByPowerOfTen(DECIMALS).longValueExact());
         } catch (ArithmeticException e) {
-            throw new IllegalArgumentException("is too large: the most is " + format(Long.MAX_VALUE), e);
+            throw new IllegalArgumentException("is too large", e);
         }
     }
 

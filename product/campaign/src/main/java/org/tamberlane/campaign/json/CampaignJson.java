@@ -1,0 +1,125 @@
+package org.tamberlane.campaign.json;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Campaign.Pacing;
+import org.tamberlane.campaign.Campaign.Status;
+import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
+
+/** Campaigns as JSON. Reading validates, and throws {@link InvalidFieldException} for the first fault. */
+public final class CampaignJson {
+    private static final Money MAX_BUDGET = Money.parse("1000000000");
+    private static final Money MAX_BID_CPM = Money.parse("100000");
+    private static final int MAX_CREATIVES = 100;
+    private static final ZoneId UTC = ZoneId.of("UTC");
+    private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
+
+    private CampaignJson() {}
+
+    public static Campaign parse(String json) {
+        return read(Json.parseObject(json));
+    }
+
+    public static Campaign read(ObjectNode json) {
+        return new Value(json, "").object(CampaignJson::campaign);
+    }
+
+    /** The campaign that results from a JSON merge patch. */
+    public static Campaign patch(Campaign campaign, ObjectNode patch) {
+        return read(Json.merge(write(campaign), patch));
+    }
+
+    public static ObjectNode write(Campaign campaign) {
+        Offer offer = campaign.offer();
+        ObjectNode json = Json.MAPPER.createObjectNode().put("id", offer.id());
+        if (campaign.version() != Campaign.UNVERSIONED) {
+            json.put("version", campaign.version());
+        }
+        json.put("advertiser", campaign.advertiser())
+                .put("status", Json.name(campaign.status()))
+                .put("daily_budget", campaign.dailyBudget().toString());
+        if (campaign.totalBudget() != null) {
+            json.put("total_budget", campaign.totalBudget().toString());
+        }
+        json.put("bid_cpm", offer.bidCpm().toString())
+                .put("pacing", Json.name(campaign.pacing()))
+                .put("time_zone", offer.timeZone().getId());
+        if (offer.startTime() != null) {
+            json.put("start_time", offer.startTime().toString());
+        }
+        if (offer.endTime() != null) {
+            json.put("end_time", offer.endTime().toString());
+        }
+        TargetingJson.write(offer.targeting(), json.putObject("targeting"));
+        ArrayNode creatives = json.putArray("creatives");
+        offer.creatives().forEach(creative -> CreativeWriter.write(creative, creatives.addObject()));
+        return json;
+    }
+
+    private static Campaign campaign(Fields fields) {
+        return new Campaign(
+                offer(fields),
+                fields.required("advertiser").line(),
+                fields.optional("status", Status.ACTIVE, value -> value.oneOf(Status.values())),
+                fields.required("daily_budget").money(MAX_BUDGET),
+                fields.optional("total_budget", value -> value.money(MAX_BUDGET)),
+                fields.optional("pacing", Pacing.EVEN, value -> value.oneOf(Pacing.values())),
+                fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)));
+    }
+
+    private static Offer offer(Fields fields) {
+        String id = fields.required("id").id();
+        Instant start = fields.optional("start_time", Value::time);
+        Instant end = fields.optional("end_time", Value::time);
+        if (start != null && end != null && !end.isAfter(start)) {
+            throw fields.invalid("end_time", "must be after start_time");
+        }
+        return new Offer(
+                id,
+                bidCpm(fields.required("bid_cpm")),
+                fields.optional("time_zone", UTC, CampaignJson::zone),
+                start,
+                end,
+                fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
+                creatives(fields));
+    }
+
+    private static Money bidCpm(Value value) {
+        Money cpm = value.money(MAX_BID_CPM);
+        if (cpm.nanos() == 0) {
+            throw value.mustBe("more than 0");
+        }
+        if (cpm.nanos() % 1000 != 0) {
+            throw value.invalid("has more than 6 decimal places");
+        }
+        return cpm;
+    }
+
+    private static ZoneId zone(Value value) {
+        if (!ZONES.contains(value.node().textValue())) {
+            throw value.mustBe("a time zone such as America/New_York or UTC");
+        }
+        return ZoneId.of(value.node().textValue());
+    }
+
+    private static List<Creative> creatives(Fields fields) {
+        List<Creative> creatives =
+                fields.requiredList("creatives", MAX_CREATIVES, value -> value.object(CreativeReader::read));
+        Set<String> ids = new HashSet<>();
+        for (int i = 0; i < creatives.size(); i++) {
+            if (!ids.add(creatives.get(i).id())) {
+                throw fields.invalid("creatives[" + i + "].id", "is the id of an earlier creative");
+            }
+        }
+        return creatives;
+    }
+}

@@ -1,0 +1,72 @@
+package org.tamberlane.campaign.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Locale;
+import java.util.Map;
+
+/** JSON as users write it to us: decimals stay exact, and a repeated key or trailing text is an error. */
+public final class Json {
+    private static final int MAX_DEPTH = 16;
+
+    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_DEPTH)
+                            .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private Json() {}
+
+    /** Reads any JSON value. An error names {@code field}. */
+    public static JsonNode parse(String text, String field) {
+        try {
+            return MAPPER.readTree(text);
+        } catch (JsonProcessingException e) {
+            JsonLocation at = e.getLocation();
+            String where = at == null ? "" : " at character " + at.getCharOffset();
+            throw invalid(field, "is not valid JSON" + where + ": " + e.getOriginalMessage());
+        } catch (NumberFormatException e) {
+            throw invalid(field, "holds a number that is out of range");
+        }
+    }
+
+    public static ObjectNode parseObject(String text) {
+        if (parse(text, "") instanceof ObjectNode object) {
+            return object;
+        }
+        throw invalid("", "must be a JSON object");
+    }
+
+    /** Applies an RFC 7396 merge patch to {@code target}, in place. */
+    public static ObjectNode merge(ObjectNode target, ObjectNode patch) {
+        for (Map.Entry<String, JsonNode> entry : patch.properties()) {
+            String name = entry.getKey();
+            if (entry.getValue() instanceof ObjectNode inner) {
+                merge(target.get(name) instanceof ObjectNode old ? old : target.putObject(name), inner);
+            } else {
+                // A null stays, where the RFC removes it: readers take it as absent, and can still refuse its name.
+                target.set(name, entry.getValue());
+            }
+        }
+        return target;
+    }
+
+    /** How JSON spells an enum constant. */
+    public static String name(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static InvalidFieldException invalid(String field, String reason) {
+        return new InvalidFieldException(field, field.isEmpty() ? "the text " + reason : reason);
+    }
+}

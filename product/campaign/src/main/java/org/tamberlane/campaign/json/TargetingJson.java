@@ -1,0 +1,91 @@
+package org.tamberlane.campaign.json;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.Targeting.DeviceType;
+
+/** A campaign's {@code targeting}. Empty lists are left out when writing. */
+final class TargetingJson {
+    private static final int MAX_ENTRIES = 100_000;
+    private static final int LAST_HOUR_OF_WEEK = 7 * 24 - 1;
+    private static final Map<String, String> ALPHA_3_BY_CODE = countryCodes();
+
+    private TargetingJson() {}
+
+    static Targeting read(Fields fields) {
+        return new Targeting(
+                fields.list("countries", MAX_ENTRIES, TargetingJson::country),
+                fields.list("blocked_countries", MAX_ENTRIES, TargetingJson::country),
+                fields.list("regions", MAX_ENTRIES, Value::line),
+                fields.list("cities", MAX_ENTRIES, Value::line),
+                fields.list("device_types", MAX_ENTRIES, value -> value.oneOf(DeviceType.values())),
+                fields.list("operating_systems", MAX_ENTRIES, Value::line),
+                fields.list("properties", MAX_ENTRIES, Value::line),
+                fields.list("blocked_properties", MAX_ENTRIES, Value::line),
+                fields.list("categories", MAX_ENTRIES, Value::line),
+                fields.list("blocked_categories", MAX_ENTRIES, Value::line),
+                fields.list("segments", MAX_ENTRIES, Value::line),
+                fields.list("blocked_segments", MAX_ENTRIES, Value::line),
+                fields.list("exchanges", MAX_ENTRIES, Value::line),
+                fields.list("deals", MAX_ENTRIES, Value::line),
+                fields.list("hours_of_week", MAX_ENTRIES, value -> value.integer(0, LAST_HOUR_OF_WEEK)));
+    }
+
+    static void write(Targeting targeting, ObjectNode json) {
+        putList(json, "countries", targeting.countries());
+        putList(json, "blocked_countries", targeting.blockedCountries());
+        putList(json, "regions", targeting.regions());
+        putList(json, "cities", targeting.cities());
+        putList(
+                json,
+                "device_types",
+                targeting.deviceTypes().stream().map(Json::name).toList());
+        putList(json, "operating_systems", targeting.operatingSystems());
+        putList(json, "properties", targeting.properties());
+        putList(json, "blocked_properties", targeting.blockedProperties());
+        putList(json, "categories", targeting.categories());
+        putList(json, "blocked_categories", targeting.blockedCategories());
+        putList(json, "segments", targeting.segments());
+        putList(json, "blocked_segments", targeting.blockedSegments());
+        putList(json, "exchanges", targeting.exchanges());
+        putList(json, "deals", targeting.deals());
+        putList(json, "hours_of_week", targeting.hoursOfWeek());
+    }
+
+    /** Writes integers as numbers and all else as text, unless the list is empty. */
+    static void putList(ObjectNode json, String name, List<?> values) {
+        if (values.isEmpty()) {
+            return;
+        }
+        var array = json.putArray(name);
+        for (Object value : values) {
+            if (value instanceof Integer number) {
+                array.add(number);
+            } else {
+                array.add(value.toString());
+            }
+        }
+    }
+
+    private static String country(Value value) {
+        String alpha3 = ALPHA_3_BY_CODE.get(value.line().toUpperCase(Locale.ROOT));
+        if (alpha3 == null) {
+            throw value.mustBe("an ISO 3166-1 country code such as USA");
+        }
+        return alpha3;
+    }
+
+    private static Map<String, String> countryCodes() {
+        Map<String, String> alpha3ByCode = new HashMap<>();
+        for (String alpha2 : Locale.getISOCountries()) {
+            String alpha3 = Locale.of("", alpha2).getISO3Country();
+            alpha3ByCode.put(alpha2, alpha3);
+            alpha3ByCode.put(alpha3, alpha3);
+        }
+        return alpha3ByCode;
+    }
+}

@@ -1,0 +1,167 @@
+package org.tamberlane.campaign.json;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.tamberlane.campaign.Money;
+
+/** One JSON value and its path. Each reader returns it as a type, or throws an error that names the path. */
+public record Value(JsonNode node, String path) {
+    private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}");
+    private static final int MAX_LINE_LENGTH = 255;
+    private static final int MAX_SHOWN_LENGTH = 60;
+
+    public InvalidFieldException invalid(String reason) {
+        return new InvalidFieldException(path, reason);
+    }
+
+    /** The error for a value that is not what was {@code expected}. */
+    public InvalidFieldException mustBe(String expected) {
+        String shown = node.isContainerNode() ? (node.isArray() ? "a list" : "an object") : node.toString();
+        if (shown.length() > MAX_SHOWN_LENGTH) {
+            shown = shown.substring(0, MAX_SHOWN_LENGTH) + "...";
+        }
+        return invalid("must be " + expected + ", not " + shown);
+    }
+
+    /** Text of any lines. */
+    public String text(int maxLength) {
+        if (!node.isTextual()) {
+            throw mustBe("text");
+        }
+        String text = node.textValue();
+        if (text.isBlank()) {
+            throw invalid("must not be empty");
+        }
+        if (text.length() > maxLength) {
+            throw invalid("is longer than " + maxLength + " characters");
+        }
+        for (int i = 0; i < text.length(); ) {
+            int codePoint = text.codePointAt(i);
+            if (codePoint == 0 || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+                throw invalid("holds a character that is not valid in text");
+            }
+            i += Character.charCount(codePoint);
+        }
+        return text;
+    }
+
+    /** A short name on one line, without the spaces around it. */
+    public String line() {
+        String text = text(MAX_LINE_LENGTH).strip();
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isISOControl(text.charAt(i))) {
+                throw invalid("must not hold a line break or another control character");
+            }
+        }
+        return text;
+    }
+
+    public String matching(Pattern pattern, String expected) {
+        if (!node.isTextual() || !pattern.matcher(node.textValue()).matches()) {
+            throw mustBe(expected);
+        }
+        return node.textValue();
+    }
+
+    public String id() {
+        return matching(ID, "1 to 64 letters, digits or . _ ~ : -, starting with a letter or digit");
+    }
+
+    public long wholeNumber(long min, long max) {
+        if (!node.isIntegralNumber() || !node.canConvertToLong() || node.longValue() < min || node.longValue() > max) {
+            throw mustBe("a whole number from " + min + (max == Long.MAX_VALUE ? " up" : " to " + max));
+        }
+        return node.longValue();
+    }
+
+    public int integer(int min, int max) {
+        return (int) wholeNumber(min, max);
+    }
+
+    public boolean flag() {
+        if (!node.isBoolean()) {
+            throw mustBe("true or false");
+        }
+        return node.booleanValue();
+    }
+
+    public <E extends Enum<E>> E oneOf(E[] choices) {
+        for (E choice : choices) {
+            if (Json.name(choice).equals(node.textValue())) {
+                return choice;
+            }
+        }
+        throw mustBe("one of "
+                + String.join(", ", Arrays.stream(choices).map(Json::name).toList()));
+    }
+
+    /** Dollars from zero to {@code max}, as a number or a string. */
+    public Money money(Money max) {
+        if (!node.isNumber() && !node.isTextual()) {
+            throw mustBe("an amount of dollars such as \"2.50\"");
+        }
+        Money money;
+        try {
+            money = node.isNumber() ? Money.of(node.decimalValue()) : Money.parse(node.textValue());
+        } catch (IllegalArgumentException e) {
+            throw invalid(String.valueOf(e.getMessage()));
+        }
+        if (money.nanos() < 0 || money.compareTo(max) > 0) {
+            throw mustBe("from 0 to " + max);
+        }
+        return money;
+    }
+
+    /** An RFC 3339 time, to the millisecond. */
+    public Instant time() {
+        try {
+            OffsetDateTime time = OffsetDateTime.parse(node.asText());
+            if (time.getYear() >= 1970 && time.getYear() <= 9999) {
+                return time.toInstant().truncatedTo(ChronoUnit.MILLIS);
+            }
+        } catch (DateTimeParseException e) {
+            throw mustBe("a time such as 2027-01-04T09:00:00Z");
+        }
+        throw mustBe("in the years 1970 to 9999");
+    }
+
+    public <T> List<T> list(int maxSize, Function<Value, T> read) {
+        if (!node.isArray()) {
+            throw mustBe("a list");
+        }
+        if (node.size() > maxSize) {
+            throw invalid("has " + node.size() + " entries, and the most is " + maxSize);
+        }
+        List<T> values = new ArrayList<>(node.size());
+        for (int i = 0; i < node.size(); i++) {
+            try {
+                values.add(read.apply(new Value(node.get(i), "")));
+            } catch (InvalidFieldException e) {
+                // The path is built only on failure, because lists run to 100,000 entries.
+                String inner = e.field().isEmpty() ? "" : "." + e.field();
+                throw new InvalidFieldException(path + "[" + i + "]" + inner, e.reason());
+            }
+        }
+        return List.copyOf(values);
+    }
+
+    /** Reads an object, and refuses any field that {@code read} did not ask for. */
+    public <T> T object(Function<Fields, T> read) {
+        if (!(node instanceof ObjectNode object)) {
+            throw mustBe("an object");
+        }
+        var fields = new Fields(object, path);
+        T value = read.apply(fields);
+        fields.refuseUnknown();
+        return value;
+    }
+}
