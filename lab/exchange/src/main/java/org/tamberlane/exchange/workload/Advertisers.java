@@ -1,0 +1,136 @@
+package org.tamberlane.exchange.workload;
+
+import static org.tamberlane.exchange.workload.CampaignClass.BROAD_SMALL;
+import static org.tamberlane.exchange.workload.CampaignClass.CATCH_ALL;
+import static org.tamberlane.exchange.workload.CampaignClass.HOT;
+import static org.tamberlane.exchange.workload.CampaignClass.NARROW;
+import static org.tamberlane.exchange.workload.CampaignClass.SINGLE_REGION;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.tamberlane.exchange.workload.Dice.Subject;
+
+/**
+ * Draws one campaign. The narrower a campaign, the more it pays, so that broad ones do not hide it.
+ *
+ * <p>Even $50 buys 20,000 bids, more than a short run offers most campaigns. So some are at the end of their flight,
+ * with a total budget of a few bids left. Unlike pacing, that binds in the same way at any time of day.
+ */
+final class Advertisers {
+    private static final long DOLLAR_NANOS = 1_000_000_000L;
+    private static final long CPM_CENT_NANOS = 10_000;
+    private static final int CATCH_ALL_CAMPAIGNS = 8;
+
+    private final Dice dice;
+    private final int index;
+
+    /** With more campaigns each is narrower, so that together they cover about the same traffic. */
+    private final int narrowing;
+
+    private List<String> countries = List.of();
+    private List<String> properties = List.of();
+    private List<String> blockedProperties = List.of();
+    private List<String> segments = List.of();
+    private List<String> sizes = Market.SIZES;
+
+    private Advertisers(WorkloadSpec spec, int index) {
+        this.dice = new Dice(spec.seed(), Subject.CAMPAIGN, 0, index);
+        this.index = index;
+        this.narrowing = Math.max(1, spec.campaigns() / 40_000);
+    }
+
+    static Campaign campaign(WorkloadSpec spec, int index) {
+        var draw = new Advertisers(spec, index);
+        if (spec.bidOnEverything() && index >= spec.campaigns() - CATCH_ALL_CAMPAIGNS) {
+            return draw.build(CATCH_ALL, 60, 2_000_000, 0, false);
+        }
+        if (index == 0) {
+            return draw.hot();
+        }
+        return switch (index % 20) {
+            case 1, 2 -> draw.broadSmall();
+            case 3, 4, 5 -> draw.singleRegion();
+            default -> draw.narrow();
+        };
+    }
+
+    private Campaign hot() {
+        segments = Market.SEGMENTS.subList(0, 1);
+        return build(HOT, 300, 2_000_000, 0, false);
+    }
+
+    private Campaign broadSmall() {
+        segments = ranked(Market.SEGMENTS, dice.between(1, 4), 2, 100);
+        blockedProperties = dice.chance(0.3) ? ranked(Market.PROPERTIES, dice.between(1, 30), 1, 5_000) : List.of();
+        sizes = sizes(4);
+        if (dice.chance(0.85 / narrowing)) {
+            return build(BROAD_SMALL, dice.between(305, 450), dice.zipf(50, 200), dice.zipf(4, 40), false);
+        }
+        return build(BROAD_SMALL, dice.between(80, 295), dice.zipf(50, 200), 0, dice.chance(0.3));
+    }
+
+    private Campaign singleRegion() {
+        List<String> served = dice.oneOf(Market.COUNTRIES);
+        countries = distinct(dice.between(1, 2), () -> dice.oneOf(served));
+        segments = ranked(Market.SEGMENTS, dice.between(1, 2), 150 * narrowing, Market.SEGMENTS.size());
+        sizes = sizes(2);
+        return priced(SINGLE_REGION, dice.between(250, 600));
+    }
+
+    private Campaign narrow() {
+        if (dice.chance(0.1)) {
+            properties = ranked(Market.PROPERTIES, dice.between(1, 3), 2_000 * narrowing, Market.PROPERTIES.size());
+        } else if (dice.chance(0.7)) {
+            properties = ranked(Market.PROPERTIES, dice.between(1, 20), 20, Market.PROPERTIES.size());
+            segments = ranked(Market.SEGMENTS, dice.between(1, 3), 10 * narrowing, 5_000);
+        } else {
+            segments = ranked(Market.SEGMENTS, 1, 1_000 * narrowing, Market.SEGMENTS.size());
+        }
+        sizes = sizes(2);
+        return priced(NARROW, dice.zipf(400, 1_500));
+    }
+
+    /** Budgets have a median near $150 and a Pareto tail, in which a hundredth of campaigns hold half of the money. */
+    private Campaign priced(CampaignClass kind, int cpmCents) {
+        double dollars = Math.min(1_000_000, 50 + 100 * (1 / (1 - dice.fraction()) - 1));
+        boolean ending = dice.chance(0.2);
+        return build(kind, cpmCents, (long) dollars, ending ? dice.zipf(2, 12) : 0, !ending && dice.chance(0.7));
+    }
+
+    private Campaign build(CampaignClass kind, int cpmCents, long dailyDollars, int bidsLeft, boolean evenPacing) {
+        boolean neverBlocked = kind == HOT || kind == CATCH_ALL;
+        int advertiser = neverBlocked ? 0 : dice.zipf(10, Market.ADVERTISERS.size());
+        long priceNanos = cpmCents * CPM_CENT_NANOS;
+        return new Campaign(
+                kind == HOT ? "hot" : kind.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index,
+                Market.ADVERTISERS.get(advertiser),
+                kind,
+                dailyDollars * DOLLAR_NANOS,
+                bidsLeft == 0 ? OptionalLong.empty() : OptionalLong.of(bidsLeft * priceNanos),
+                evenPacing,
+                priceNanos,
+                countries,
+                properties,
+                blockedProperties,
+                segments,
+                sizes,
+                Market.ADVERTISER_DOMAINS.get(advertiser),
+                neverBlocked ? Market.CATEGORIES.getFirst() : dice.oneOf(Market.CATEGORIES));
+    }
+
+    private List<String> sizes(int most) {
+        return ranked(Market.SIZES, dice.between(1, most), 1, Market.SIZES.size() + 1);
+    }
+
+    /** Ranks count from 1. */
+    private List<String> ranked(List<String> names, int draws, int bestRank, int rankBound) {
+        return distinct(draws, () -> names.get(dice.zipf(bestRank, rankBound) - 1));
+    }
+
+    private static List<String> distinct(int draws, Supplier<String> draw) {
+        return Stream.generate(draw).limit(draws).distinct().toList();
+    }
+}

@@ -1,0 +1,26 @@
+package org.tamberlane.exchange.workload;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * A generated campaign, with a banner creative for each size whose id is that size. An empty list restricts nothing.
+ *
+ * @param totalBudgetNanos present for a campaign at the end of its flight: the little that it has left
+ * @param priceNanos of one impression, which is also the CPM in micro-dollars
+ */
+public record Campaign(
+        String id,
+        String advertiser,
+        CampaignClass kind,
+        long dailyBudgetNanos,
+        OptionalLong totalBudgetNanos,
+        boolean evenPacing,
+        long priceNanos,
+        List<String> countries,
+        List<String> properties,
+        List<String> blockedProperties,
+        List<String> segments,
+        List<String> sizes,
+        String domain,
+        String category) {}

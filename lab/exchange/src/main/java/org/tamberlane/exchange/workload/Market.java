@@ -1,0 +1,64 @@
+package org.tamberlane.exchange.workload;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The names that requests and campaigns share. Lists that are drawn by rank have the most popular first. */
+public final class Market {
+    /** The share of requests that arises in each part of the world. A stream comes from one of them. */
+    public static final List<Double> ORIGIN_SHARES = List.of(0.34, 0.27, 0.23, 0.16);
+
+    /** By origin; a country is repeated in proportion to its traffic. */
+    static final List<List<String>> COUNTRIES = List.of(
+            weighted(Map.of("USA", 8, "CAN", 2)),
+            weighted(Map.of("BRA", 4, "MEX", 3, "ARG", 1, "COL", 1, "CHL", 1)),
+            weighted(Map.of("GBR", 3, "DEU", 3, "FRA", 2, "ESP", 1, "ITA", 1)),
+            weighted(Map.of("JPN", 3, "IND", 3, "AUS", 2, "IDN", 1, "SGP", 1)));
+
+    static final List<String> SIZES =
+            List.of("300x250", "728x90", "320x50", "160x600", "300x600", "970x250", "320x100", "336x280");
+
+    static final List<String> PROPERTIES = names(100_000, Market::propertyName);
+
+    /** Segments that advertisers buy. The first is the hot campaign's. */
+    static final List<String> SEGMENTS = names(50_000, rank -> "s" + rank);
+
+    /** Segments that data providers attach and no campaign asks for. */
+    static final List<String> UNSOLD_SEGMENTS = names(20_000, rank -> "dp" + (100_000 + rank));
+
+    static final List<String> ADVERTISERS = names(4_000, rank -> "brand" + rank);
+    static final List<String> ADVERTISER_DOMAINS = names(4_000, rank -> ADVERTISERS.get(rank) + ".example");
+
+    /** The first category and the first advertiser are never blocked. */
+    static final List<String> CATEGORIES = names(22, rank -> "IAB" + (rank + 1));
+
+    private Market() {}
+
+    public static int originOf(int stream) {
+        return stream % ORIGIN_SHARES.size();
+    }
+
+    static boolean isApp(int propertyRank) {
+        return propertyRank % 3 == 2;
+    }
+
+    private static String propertyName(int rank) {
+        String topic = List.of("news", "recipes", "sport", "weather", "games", "finance", "travel")
+                .get(rank % 7);
+        return isApp(rank) ? "example." + topic + ".app" + rank : topic + rank + ".example";
+    }
+
+    private static List<String> names(int count, IntFunction<String> name) {
+        return IntStream.range(0, count).mapToObj(name).toList();
+    }
+
+    private static List<String> weighted(Map<String, Integer> weights) {
+        return weights.entrySet().stream()
+                .flatMap(entry -> Collections.nCopies(entry.getValue(), entry.getKey()).stream())
+                .sorted()
+                .toList();
+    }
+}

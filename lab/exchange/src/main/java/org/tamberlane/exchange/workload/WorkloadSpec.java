@@ -1,0 +1,88 @@
+package org.tamberlane.exchange.workload;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.tamberlane.exchange.Json;
+
+/**
+ * A workload file: everything from which campaigns, requests and auction outcomes are generated.
+ *
+ * @param bidOnEverything adds untargeted campaigns and lowers floors, so that every request gets a bid
+ * @param winShare of on-time bids
+ * @param finalLossesShare of requests, which come from the exchange that sends final loss notices
+ * @param maxNoticeDelaySeconds where the tail of notice delays is cut off
+ * @param repeatedShare of wins, whose notice is sent twice
+ * @param otherRegionShare of wins, whose notice goes to another region
+ * @param neverRetriedShare of wins, whose notice is not sent again after a failure
+ * @param overdueShare of wins, whose notice waits {@code overdueSeconds}: set that beyond the win window
+ */
+public record WorkloadSpec(
+        int version,
+        long seed,
+        int campaigns,
+        boolean bidOnEverything,
+        double winShare,
+        double finalLossesShare,
+        int maxNoticeDelaySeconds,
+        double repeatedShare,
+        double otherRegionShare,
+        double neverRetriedShare,
+        double overdueShare,
+        int overdueSeconds) {
+    public static final int VERSION = 1;
+    public static final int MAX_CAMPAIGNS = 1_000_000;
+
+    public WorkloadSpec {
+        require(version == VERSION, "version must be " + VERSION + ", not " + version);
+        require(campaigns >= 1 && campaigns <= MAX_CAMPAIGNS, "campaigns must be from 1 to " + MAX_CAMPAIGNS);
+        require(maxNoticeDelaySeconds >= 0, "max_notice_delay_seconds must not be negative");
+        require(overdueSeconds >= 0, "overdue_seconds must not be negative");
+        Map.of(
+                        "win_share", winShare,
+                        "final_losses_share", finalLossesShare,
+                        "repeated_share", repeatedShare,
+                        "other_region_share", otherRegionShare,
+                        "never_retried_share", neverRetriedShare,
+                        "overdue_share", overdueShare)
+                .forEach((name, share) -> require(share >= 0 && share <= 1, name + " must be from 0 to 1"));
+    }
+
+    /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
+    public static WorkloadSpec standard(long seed) {
+        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0);
+    }
+
+    /** Reads a file whose fields replace those of the default workload. */
+    public static WorkloadSpec read(Path file) throws IOException {
+        if (Json.MAPPER.readTree(file.toFile()) instanceof ObjectNode fields) {
+            return standard(1).with(fields);
+        }
+        throw new IllegalArgumentException(file + " must hold a JSON object");
+    }
+
+    /** A copy with one field changed, named as in the file: {@code with("win_share", 0.5)}. */
+    public WorkloadSpec with(String field, Object value) {
+        return with(Json.MAPPER.createObjectNode().set(field, Json.MAPPER.valueToTree(value)));
+    }
+
+    private WorkloadSpec with(ObjectNode changes) {
+        JsonNode merged = Json.MAPPER.<ObjectNode>valueToTree(this).setAll(changes);
+        try {
+            return Json.MAPPER.treeToValue(merged, WorkloadSpec.class);
+        } catch (JsonProcessingException e) {
+            throw e.getCause() instanceof IllegalArgumentException invalid
+                    ? invalid
+                    : new IllegalArgumentException("workload: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException("workload: " + problem);
+        }
+    }
+}
