@@ -1,0 +1,37 @@
+package org.tamberlane.escrow;
+
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+
+/** The fixed terms of the protocol, which every node must agree on. */
+public final class Terms {
+    public static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** How long a holder may bid after asking. A cut takes hold within this plus one trip to the leader. */
+    public static final long PERMIT_MILLIS = 1_500;
+
+    /** A lease that goes this long without a renewal has expired for good. */
+    public static final long LEASE_MILLIS = 10_000;
+
+    private static final int BIDDER_LEASE_BITS = 22;
+
+    /** How many bidder leases one broker lease can open. */
+    public static final int BIDDER_LEASES_PER_BROKER_LEASE = 1 << BIDDER_LEASE_BITS;
+
+    private Terms() {}
+
+    /** The id of a bidder's lease, which names the broker's lease (below 2^41) that it is tied to. */
+    public static long bidderLease(long brokerLease, int ordinal) {
+        return brokerLease << BIDDER_LEASE_BITS | ordinal;
+    }
+
+    public static long brokerLease(long bidderLease) {
+        return bidderLease >>> BIDDER_LEASE_BITS;
+    }
+
+    public static int shardOf(String campaignId, int shards) {
+        var hash = new CRC32C();
+        hash.update(campaignId.getBytes(StandardCharsets.UTF_8));
+        return (int) (hash.getValue() % shards);
+    }
+}

@@ -1,0 +1,39 @@
+package org.tamberlane.escrow.lease;
+
+/**
+ * The running totals of one (campaign, generation, lease), as one end of the lease knows them. Each role extends it
+ * with what only that role tracks.
+ */
+public class Account {
+    public final int campaign;
+    public final int generation;
+
+    public long grantedNanos;
+    public long usedNanos;
+    public long returnedNanos;
+
+    /** The total that the holder wants granted. Nothing is granted beyond it. */
+    public long wantedNanos;
+
+    /** Kept by {@link Changes}. */
+    long firstSentIn = Changes.ACKNOWLEDGED;
+
+    public Account(int campaign, int generation) {
+        this.campaign = campaign;
+        this.generation = generation;
+    }
+
+    /** Granted, and not known to be used or returned. */
+    public final long unspentNanos() {
+        return grantedNanos - usedNanos - returnedNanos;
+    }
+
+    /** Wanted, and not yet granted. */
+    public final long unmetNanos() {
+        return Math.max(0, wantedNanos - grantedNanos);
+    }
+
+    static long key(int campaign, int generation) {
+        return (long) campaign << Integer.SIZE | generation;
+    }
+}

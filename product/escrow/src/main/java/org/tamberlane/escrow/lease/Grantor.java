@@ -1,0 +1,18 @@
+package org.tamberlane.escrow.lease;
+
+import org.jspecify.annotations.Nullable;
+
+/** The money behind a set of leases: the ledger's budgets, or a broker's pools. */
+public interface Grantor<A extends Account> {
+    /** A new, empty account, or null unless this is the campaign's current generation. */
+    @Nullable
+    A open(Lease<A> lease, int campaign, int generation);
+
+    /**
+     * An account's totals have just changed. The money newly used was spent under {@link Lease#newestStampMillis} at
+     * the latest.
+     *
+     * @param unmetBeforeNanos what {@link Account#unmetNanos} was before
+     */
+    void reported(Lease<A> lease, A account, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos);
+}

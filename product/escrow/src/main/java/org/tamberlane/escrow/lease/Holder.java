@@ -1,0 +1,188 @@
+package org.tamberlane.escrow.lease;
+
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Stops;
+
+/**
+ * The holder's end of a lease, at a broker and at a bidder: an account for each open campaign, the renewals that
+ * report them, and the permit. Times are the holder's monotonic clock.
+ */
+public abstract class Holder<A extends HeldAccount> {
+    private static final long RENEW_NANOS = 100 * Terms.NANOS_PER_MILLI;
+
+    /** Renewals overlap, each repeating the last. One with more reports than this waits for its reply instead. */
+    private static final int LARGE_RENEWAL = 4_000;
+
+    private static final long LARGE_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
+    private static final int REMEMBERED_RENEWALS = 256;
+
+    private final int shard;
+    private final long lease;
+    private final Long2ObjectLinkedOpenHashMap<A> accounts = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<@Nullable A> currentByCampaign = new ArrayList<>();
+    private final Changes<A> reports = new Changes<>();
+    private final Long2LongAVLTreeMap askedNanosBySequence = new Long2LongAVLTreeMap();
+
+    private long sequence;
+    private long lastReply;
+    private long askedNanos;
+    private boolean askedLarge;
+    private long permitUntilNanos;
+    private long stampMillis;
+    private long stampAdvancedNanos;
+    private Stops stops = Stops.NONE;
+
+    protected Holder(int shard, long lease, long nowNanos) {
+        this.shard = shard;
+        this.lease = lease;
+        this.askedNanos = nowNanos - RENEW_NANOS;
+        this.permitUntilNanos = nowNanos;
+        this.stampAdvancedNanos = nowNanos;
+    }
+
+    /** Opens this role's account for a generation. */
+    protected abstract A open(Listing listing);
+
+    /** An account was opened, relisted or recalled. */
+    protected abstract void onListed(A account, long nowNanos);
+
+    protected abstract void onGranted(A account, long moreNanos, long nowNanos);
+
+    public final boolean isRenewalDue(long nowNanos) {
+        boolean awaitingLarge = lastReply < sequence && (askedLarge || lastReply == 0);
+        return nowNanos - askedNanos >= (awaitingLarge ? LARGE_RETRY_NANOS : RENEW_NANOS);
+    }
+
+    public final Renewal renew(long listingsSeen, boolean closing, long nowNanos) {
+        sequence++;
+        askedNanos = nowNanos;
+        askedNanosBySequence.put(sequence, nowNanos);
+        askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
+        List<Report> changed = reports.send(
+                sequence,
+                each -> new Report(
+                        each.campaign, each.generation, each.usedNanos, each.returnedNanos, each.wantedNanos));
+        askedLarge = changed.size() > LARGE_RENEWAL;
+        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing, changed);
+    }
+
+    /**
+     * Applies a reply's grants and permit, unless a newer reply came first. The caller must {@link #list} the
+     * reply's listings before anything bids under the new permit.
+     */
+    public final boolean accept(Reply reply, long nowNanos) {
+        if (reply.lease() != lease || !askedNanosBySequence.containsKey(reply.sequence())) {
+            return false;
+        }
+        lastReply = reply.sequence();
+        long asked = askedNanosBySequence.get(lastReply);
+        askedNanosBySequence.headMap(lastReply + 1).clear();
+        for (Grant grant : reply.grants()) {
+            A account = accounts.get(Account.key(grant.campaign(), grant.generation()));
+            if (account != null && grant.grantedNanos() > account.grantedNanos) {
+                long more = grant.grantedNanos() - account.grantedNanos;
+                account.grantedNanos = grant.grantedNanos();
+                onGranted(account, more, nowNanos);
+            }
+        }
+        reports.acknowledge(lastReply, account -> {
+            if (account.isRecalled() && account.unspentNanos() == 0) {
+                accounts.remove(Account.key(account.campaign, account.generation), account);
+            }
+        });
+        permitUntilNanos = asked + Math.min(reply.permitNanos(), Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI);
+        if (reply.stampMillis() > stampMillis) {
+            stampMillis = reply.stampMillis();
+            stampAdvancedNanos = nowNanos;
+        }
+        stops = reply.stops();
+        return true;
+    }
+
+    /** Applies a campaign's latest listing: recalls the generation that it replaces, and opens the new one. */
+    public final void list(Listing listing, long nowNanos) {
+        A account = current(listing.campaign());
+        if (account != null && account.generation != listing.generation()) {
+            recall(account, nowNanos);
+            account = null;
+        }
+        if (account == null) {
+            if (!listing.open()) {
+                return;
+            }
+            account = open(listing);
+            accounts.put(Account.key(account.campaign, account.generation), account);
+            while (currentByCampaign.size() <= account.campaign) {
+                currentByCampaign.add(null);
+            }
+            currentByCampaign.set(account.campaign, account);
+        }
+        account.relist(listing);
+        onListed(account, nowNanos);
+    }
+
+    /** Recalls every account, ahead of closing the lease. */
+    public final void recallAll(long nowNanos) {
+        for (int campaign = 0; campaign < currentByCampaign.size(); campaign++) {
+            A account = current(campaign);
+            if (account != null) {
+                recall(account, nowNanos);
+            }
+        }
+    }
+
+    /** Puts an account's totals in every renewal until one of those is acknowledged. */
+    public final void report(A account) {
+        reports.add(account);
+    }
+
+    /** The account of a campaign's current generation, if that is open. */
+    public final @Nullable A current(int campaign) {
+        return campaign < currentByCampaign.size() ? currentByCampaign.get(campaign) : null;
+    }
+
+    /** Current accounts, and recalled ones that are not yet settled. */
+    public final Collection<A> accounts() {
+        return Collections.unmodifiableCollection(accounts.values());
+    }
+
+    public final long lease() {
+        return lease;
+    }
+
+    public final long permitUntilNanos() {
+        return permitUntilNanos;
+    }
+
+    public final long stampMillis() {
+        return stampMillis;
+    }
+
+    public final Stops stops() {
+        return stops;
+    }
+
+    /** How long ago this lease last brought news from the ledger, or was opened. */
+    public final long silenceNanos(long nowNanos) {
+        return nowNanos - stampAdvancedNanos;
+    }
+
+    private void recall(A account, long nowNanos) {
+        currentByCampaign.set(account.campaign, null);
+        account.recall();
+        report(account);
+        onListed(account, nowNanos);
+    }
+}

@@ -1,0 +1,60 @@
+package org.tamberlane.escrow.message;
+
+import org.tamberlane.escrow.Terms;
+
+/**
+ * All that is remembered of a bid. It travels in the notice URL's token, so no node keeps it.
+ *
+ * @param day the budget day, as an epoch day
+ * @param lease the bidder's lease
+ * @param number dense for each bidder thread and shard
+ * @param quantityMillionths the impression's quantity multiplier, usually 1,000,000
+ * @param timeMillis the bidder's wall time, for the win log only
+ */
+public record Bid(
+        int shard,
+        int campaign,
+        int generation,
+        int day,
+        long lease,
+        int thread,
+        long number,
+        long stampMillis,
+        long reservedNanos,
+        long quantityMillionths,
+        long timeMillis,
+        String exchange,
+        String creative,
+        String requestId,
+        String impId) {
+
+    /** The bid's id, unique in the cluster. */
+    public String id() {
+        return shard + "-" + Long.toString(lease, 36) + "-" + thread + "-" + Long.toString(number, 36);
+    }
+
+    /** The lease that the ledger knows the bid's account by. */
+    public long brokerLease() {
+        return Terms.brokerLease(lease);
+    }
+
+    /** The same bid without the text that only the win log needs. */
+    public Bid forLoss() {
+        return new Bid(
+                shard,
+                campaign,
+                generation,
+                day,
+                lease,
+                thread,
+                number,
+                stampMillis,
+                reservedNanos,
+                quantityMillionths,
+                timeMillis,
+                exchange,
+                "",
+                "",
+                "");
+    }
+}

@@ -1,0 +1,13 @@
+package org.tamberlane.escrow.message;
+
+/**
+ * The state of a campaign that a holder must know before it uses a permit.
+ *
+ * @param generation a new one recalls all money of the older ones; closing a listing must start one
+ * @param day the generation's budget day, as an epoch day
+ * @param open whether there is any point in asking for money
+ * @param revision the sequence of the campaign's current {@link Definition}, the only one to bid on
+ * @param bidNanos what one ordinary bid reserves
+ */
+public record Listing(long sequence, int campaign, int generation, int day, boolean open, long revision, long bidNanos)
+        implements Feed.Item {}

@@ -1,0 +1,83 @@
+package org.tamberlane.escrow.message;
+
+import java.util.List;
+
+/**
+ * Everything that nodes say to each other about money. The same messages run between bidder and broker and between
+ * broker and ledger. Any of them may be lost, repeated or reordered.
+ */
+public sealed interface Message {
+    int shard();
+
+    /** Up: asks for a new lease. A repeat opens another, which expires empty. */
+    record Open(int shard, long nonce, String holder, String region) implements Message {}
+
+    /** Down: the new lease. It carries no permit yet. */
+    record Opened(int shard, long nonce, long lease) implements Message {}
+
+    /**
+     * Up: keeps a lease alive and asks for a permit.
+     *
+     * @param sequence counts this lease's renewals from 1
+     * @param lastReply the sequence of the newest reply that the holder has applied
+     * @param listingsSeen the sequence of the newest listing that the holder has
+     * @param closing the holder has stopped for good, so all that it has not reported as used is returned
+     * @param reports every account that changed since the last acknowledged renewal
+     */
+    record Renewal(
+            int shard,
+            long lease,
+            long sequence,
+            long lastReply,
+            long listingsSeen,
+            boolean closing,
+            List<Report> reports)
+            implements Message {}
+
+    /**
+     * Down: acknowledges the renewal of the same sequence, and permits bidding once grants and listings are applied.
+     *
+     * @param permitNanos how long the holder may bid, counted from when it sent the renewal
+     * @param stampMillis the ledger time at which the permit runs out
+     * @param leaving the grantor is shutting down, so the holder should move to another
+     * @param grants every grant that changed since the last acknowledged reply
+     * @param listings every listing newer than the holder's, oldest first
+     */
+    record Reply(
+            int shard,
+            long lease,
+            long sequence,
+            long permitNanos,
+            long stampMillis,
+            boolean leaving,
+            Stops stops,
+            List<Grant> grants,
+            List<Listing> listings)
+            implements Message {}
+
+    /** Down: the answer to a renewal of a lease that has expired, has closed or never existed. */
+    record Ended(int shard, long lease) implements Message {}
+
+    /** Up: asks for a page of the definitions that follow a sequence. */
+    record FetchDefinitions(int shard, long after) implements Message {}
+
+    /** Down: one page, oldest first. */
+    record Definitions(int shard, long after, List<Definition> definitions) implements Message {
+        /** A page holds about this much, or one larger definition. */
+        public static final int PAGE_BYTES = 4 << 20;
+
+        public static Definitions page(FetchDefinitions fetch, Feed<Definition> feed) {
+            return new Definitions(
+                    fetch.shard(), fetch.after(), feed.page(fetch.after(), PAGE_BYTES, item -> item.offer().length));
+        }
+    }
+
+    /** Up: wins and final losses to commit. The sender repeats them until it has their receipts. */
+    record Notices(int shard, long batch, List<Notice> notices) implements Message {}
+
+    /** Down: a receipt for each notice of a batch, in order, once the batch has committed. */
+    record Receipts(int shard, long batch, List<Receipt> receipts) implements Message {}
+
+    /** Ledger to broker, repeated: the sender leads this shard. */
+    record Leads(int shard, long term) implements Message {}
+}

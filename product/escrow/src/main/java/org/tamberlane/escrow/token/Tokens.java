@@ -1,0 +1,87 @@
+package org.tamberlane.escrow.token;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * Signs and verifies the tokens in notice URLs. Each thread needs its own.
+ *
+ * <p>A token is URL-safe base64 of: format, key id, purpose, the bid, and 128 bits of HMAC-SHA256 over those.
+ */
+public final class Tokens {
+    public enum Purpose {
+        WIN,
+        LOSS
+    }
+
+    private static final int FORMAT = 1;
+    private static final String ALGORITHM = "HmacSHA256";
+    private static final int SIGNATURE_BYTES = 16;
+    private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
+
+    private final Map<String, Mac> macByKeyId = new HashMap<>();
+    private final String signingKeyId;
+    private final Mac signer;
+    private final WireWriter out = new WireWriter();
+
+    /** All the keys verify, and the one named signs. */
+    public Tokens(Map<String, byte[]> secretByKeyId, String signingKeyId) {
+        secretByKeyId.forEach((id, secret) -> macByKeyId.put(id, mac(secret)));
+        this.signingKeyId = signingKeyId;
+        this.signer = Objects.requireNonNull(macByKeyId.get(signingKeyId), "the signing key is not among the keys");
+    }
+
+    /** The token, in ASCII that needs no escaping in a URL, JSON or XML. */
+    public byte[] sign(Purpose purpose, Bid bid) {
+        out.clear().number(FORMAT).text(signingKeyId).choice(purpose);
+        Parts.writeBid(out, purpose == Purpose.LOSS ? bid.forLoss() : bid);
+        byte[] signed = out.toBytes();
+        byte[] token = Arrays.copyOf(signed, signed.length + SIGNATURE_BYTES);
+        System.arraycopy(signer.doFinal(signed), 0, token, signed.length, SIGNATURE_BYTES);
+        return BASE64.encode(token);
+    }
+
+    /** The bid, if this is exactly a token that one of our keys signed for this purpose. */
+    public Optional<Bid> verify(Purpose purpose, byte[] text) {
+        try {
+            byte[] token = Base64.getUrlDecoder().decode(text);
+            int signedBytes = token.length - SIGNATURE_BYTES;
+            var in = new WireReader(token, 0, signedBytes).expectVersion("token", FORMAT);
+            Mac mac = macByKeyId.get(in.text());
+            // Base64 ignores the spare bits of its last character, so an altered token could decode the same.
+            if (mac == null || in.number() != purpose.ordinal() || !Arrays.equals(BASE64.encode(token), text)) {
+                return Optional.empty();
+            }
+            mac.update(token, 0, signedBytes);
+            boolean ours = MessageDigest.isEqual(
+                    Arrays.copyOf(mac.doFinal(), SIGNATURE_BYTES),
+                    Arrays.copyOfRange(token, signedBytes, token.length));
+            return ours ? Optional.of(Parts.readBid(in)) : Optional.empty();
+        } catch (IllegalArgumentException | MalformedException notAToken) {
+            return Optional.empty();
+        }
+    }
+
+    private static Mac mac(byte[] secret) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(secret, ALGORITHM));
+            return mac;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

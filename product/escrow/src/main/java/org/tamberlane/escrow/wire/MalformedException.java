@@ -1,0 +1,8 @@
+package org.tamberlane.escrow.wire;
+
+/** Bytes that are not what their format says. */
+public final class MalformedException extends RuntimeException {
+    public MalformedException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,96 @@
+package org.tamberlane.escrow.wire;
+
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Stops;
+
+/** The layouts that messages, tokens and stored files share. A change here is a new version of each of those. */
+public final class Parts {
+    private static final Notice.Kind[] NOTICE_KINDS = Notice.Kind.values();
+
+    private Parts() {}
+
+    public static void writeReport(WireWriter out, Report report) {
+        out.number(report.campaign()).number(report.generation());
+        out.number(report.usedNanos()).number(report.returnedNanos()).number(report.wantedNanos());
+    }
+
+    public static Report readReport(WireReader in) {
+        return new Report(in.index(), in.index(), in.amount(), in.amount(), in.amount());
+    }
+
+    public static void writeGrant(WireWriter out, Grant grant) {
+        out.number(grant.campaign()).number(grant.generation()).number(grant.grantedNanos());
+    }
+
+    public static Grant readGrant(WireReader in) {
+        return new Grant(in.index(), in.index(), in.amount());
+    }
+
+    public static void writeListing(WireWriter out, Listing listing) {
+        out.number(listing.sequence()).number(listing.campaign()).number(listing.generation());
+        out.number(listing.day())
+                .flag(listing.open())
+                .number(listing.revision())
+                .number(listing.bidNanos());
+    }
+
+    public static Listing readListing(WireReader in) {
+        return new Listing(in.amount(), in.index(), in.index(), in.index(), in.flag(), in.amount(), in.amount());
+    }
+
+    public static void writeDefinition(WireWriter out, Definition definition) {
+        out.number(definition.sequence()).number(definition.campaign()).bytes(definition.offer());
+    }
+
+    public static Definition readDefinition(WireReader in) {
+        return new Definition(in.amount(), in.index(), in.bytes());
+    }
+
+    public static void writeStops(WireWriter out, Stops stops) {
+        out.flag(stops.everything()).list(stops.regions(), WireWriter::text).list(stops.exchanges(), WireWriter::text);
+    }
+
+    public static Stops readStops(WireReader in) {
+        return new Stops(in.flag(), in.list(WireReader::text), in.list(WireReader::text));
+    }
+
+    public static void writeBid(WireWriter out, Bid bid) {
+        out.number(bid.shard()).number(bid.campaign()).number(bid.generation()).number(bid.day());
+        out.number(bid.lease()).number(bid.thread()).number(bid.number()).number(bid.stampMillis());
+        out.number(bid.reservedNanos()).number(bid.quantityMillionths()).number(bid.timeMillis());
+        out.text(bid.exchange()).text(bid.creative()).text(bid.requestId()).text(bid.impId());
+    }
+
+    public static Bid readBid(WireReader in) {
+        return new Bid(
+                in.index(),
+                in.index(),
+                in.index(),
+                in.index(),
+                in.amount(),
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.number(),
+                in.text(),
+                in.text(),
+                in.text(),
+                in.text());
+    }
+
+    public static void writeNotice(WireWriter out, Notice notice) {
+        writeBid(out.choice(notice.kind()), notice.bid());
+        out.number(notice.costNanos()).number(notice.timeMillis());
+    }
+
+    public static Notice readNotice(WireReader in) {
+        return new Notice(in.choice(NOTICE_KINDS), readBid(in), in.amount(), in.number());
+    }
+}

@@ -1,0 +1,117 @@
+package org.tamberlane.escrow.wire;
+
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Definitions;
+import org.tamberlane.escrow.message.Message.Ended;
+import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.message.Message.Leads;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Opened;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Receipt;
+
+/** Messages as bytes: version, shard, type, then the fields in their declared order. */
+public final class Wire {
+    private static final int VERSION = 1;
+
+    /** The order is part of the format. */
+    private enum Type {
+        OPEN,
+        OPENED,
+        RENEWAL,
+        REPLY,
+        ENDED,
+        FETCH_DEFINITIONS,
+        DEFINITIONS,
+        NOTICES,
+        RECEIPTS,
+        LEADS
+    }
+
+    private static final Type[] TYPES = Type.values();
+    private static final Receipt[] RECEIPTS = Receipt.values();
+
+    private Wire() {}
+
+    public static byte[] encode(Message message) {
+        return write(new WireWriter(), message).toBytes();
+    }
+
+    /** @throws MalformedException unless the bytes are exactly one message */
+    public static Message decode(byte[] bytes) {
+        var in = new WireReader(bytes);
+        Message message = read(in);
+        if (!in.atEnd()) {
+            throw new MalformedException("bytes follow the message");
+        }
+        return message;
+    }
+
+    public static WireWriter write(WireWriter out, Message message) {
+        out.number(VERSION).number(message.shard());
+        return switch (message) {
+            case Open open ->
+                out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
+            case Opened opened -> out.choice(Type.OPENED).number(opened.nonce()).number(opened.lease());
+            case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal);
+            case Reply reply -> writeReply(out.choice(Type.REPLY), reply);
+            case Ended ended -> out.choice(Type.ENDED).number(ended.lease());
+            case FetchDefinitions fetch -> out.choice(Type.FETCH_DEFINITIONS).number(fetch.after());
+            case Definitions page ->
+                out.choice(Type.DEFINITIONS).number(page.after()).list(page.definitions(), Parts::writeDefinition);
+            case Notices batch ->
+                out.choice(Type.NOTICES).number(batch.batch()).list(batch.notices(), Parts::writeNotice);
+            case Receipts batch ->
+                out.choice(Type.RECEIPTS).number(batch.batch()).list(batch.receipts(), WireWriter::choice);
+            case Leads leads -> out.choice(Type.LEADS).number(leads.term());
+        };
+    }
+
+    public static Message read(WireReader in) {
+        int shard = in.expectVersion("message", VERSION).index();
+        return switch (in.choice(TYPES)) {
+            case OPEN -> new Open(shard, in.number(), in.text(), in.text());
+            case OPENED -> new Opened(shard, in.number(), in.amount());
+            case RENEWAL ->
+                new Renewal(
+                        shard,
+                        in.amount(),
+                        in.amount(),
+                        in.amount(),
+                        in.amount(),
+                        in.flag(),
+                        in.list(Parts::readReport));
+            case REPLY ->
+                new Reply(
+                        shard,
+                        in.amount(),
+                        in.amount(),
+                        in.amount(),
+                        in.amount(),
+                        in.flag(),
+                        Parts.readStops(in),
+                        in.list(Parts::readGrant),
+                        in.list(Parts::readListing));
+            case ENDED -> new Ended(shard, in.amount());
+            case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount());
+            case DEFINITIONS -> new Definitions(shard, in.amount(), in.list(Parts::readDefinition));
+            case NOTICES -> new Notices(shard, in.number(), in.list(Parts::readNotice));
+            case RECEIPTS -> new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)));
+            case LEADS -> new Leads(shard, in.amount());
+        };
+    }
+
+    private static WireWriter writeRenewal(WireWriter out, Renewal renewal) {
+        out.number(renewal.lease()).number(renewal.sequence()).number(renewal.lastReply());
+        return out.number(renewal.listingsSeen()).flag(renewal.closing()).list(renewal.reports(), Parts::writeReport);
+    }
+
+    private static WireWriter writeReply(WireWriter out, Reply reply) {
+        out.number(reply.lease()).number(reply.sequence()).number(reply.permitNanos());
+        Parts.writeStops(out.number(reply.stampMillis()).flag(reply.leaving()), reply.stops());
+        return out.list(reply.grants(), Parts::writeGrant).list(reply.listings(), Parts::writeListing);
+    }
+}

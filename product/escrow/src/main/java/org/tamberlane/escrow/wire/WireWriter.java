@@ -1,0 +1,71 @@
+package org.tamberlane.escrow.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes numbers as base-128 varints, and text, bytes and lists behind their length. */
+public final class WireWriter {
+    private static final int LONGEST_NUMBER = 10;
+
+    private byte[] buffer = new byte[256];
+    private int size;
+
+    public WireWriter number(long value) {
+        makeRoom(LONGEST_NUMBER);
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            buffer[size++] = (byte) (rest | 0x80);
+        }
+        buffer[size++] = (byte) rest;
+        return this;
+    }
+
+    public WireWriter flag(boolean value) {
+        return number(value ? 1 : 0);
+    }
+
+    public WireWriter choice(Enum<?> value) {
+        return number(value.ordinal());
+    }
+
+    public WireWriter text(String value) {
+        return bytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public WireWriter bytes(byte[] value) {
+        number(value.length).makeRoom(value.length);
+        System.arraycopy(value, 0, buffer, size, value.length);
+        size += value.length;
+        return this;
+    }
+
+    public <T> WireWriter list(Collection<T> items, BiConsumer<WireWriter, T> writeItem) {
+        number(items.size());
+        for (T item : items) {
+            writeItem.accept(this, item);
+        }
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    /** Empties the writer and keeps its buffer. */
+    public WireWriter clear() {
+        size = 0;
+        return this;
+    }
+
+    private void makeRoom(int bytes) {
+        if (buffer.length - size < bytes) {
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, bytes)));
+        }
+    }
+}
