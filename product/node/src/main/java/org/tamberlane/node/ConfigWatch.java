@@ -1,0 +1,79 @@
+package org.tamberlane.node;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.Secret;
+
+/** Reads the fleet file again when it or one of its secrets changes. A bad edit leaves the last good one in force. */
+final class ConfigWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigWatch.class);
+
+    private final Path file;
+    private final Role role;
+    private final List<Consumer<FleetConfig>> listeners = new CopyOnWriteArrayList<>();
+    private volatile FleetConfig current;
+    private volatile String refusal = "";
+    private List<String> seenVersions;
+
+    ConfigWatch(Path file, FleetConfig first, Role role) {
+        this.file = file;
+        this.role = role;
+        this.current = first;
+        this.seenVersions = versions();
+        first.secretsOf(role).forEach(Secret::text);
+    }
+
+    FleetConfig current() {
+        return current;
+    }
+
+    boolean isRefused() {
+        return !refusal.isEmpty();
+    }
+
+    void onReload(Consumer<FleetConfig> listener) {
+        listeners.add(listener);
+    }
+
+    /** A refused file is tried at every poll, since what it lacked may be a secret that has now arrived. */
+    void poll() {
+        List<String> versions = versions();
+        if (versions.equals(seenVersions) && !isRefused()) {
+            return;
+        }
+        seenVersions = versions;
+        try {
+            FleetConfig next = FleetConfig.read(file);
+            next.secretsOf(role).forEach(Secret::text);
+            if (next.shards() != current.shards() || !next.winWindow().equals(current.winWindow())) {
+                throw new UserError("shards and win_window cannot change in a running fleet");
+            }
+            listeners.forEach(listener -> listener.accept(next));
+            current = next;
+            refusal = "";
+            LOG.info("Reloaded {}", file);
+        } catch (RuntimeException e) {
+            String reason = e instanceof UserError ? String.valueOf(e.getMessage()) : e.toString();
+            if (!reason.equals(refusal)) {
+                LOG.error("Keeping the previous configuration: {}", reason);
+            }
+            refusal = reason;
+        }
+    }
+
+    private List<String> versions() {
+        return Stream.concat(Stream.of(file), current.secretsOf(role).stream().map(Secret::file))
+                .map(Path::toFile)
+                .map((File each) -> each.lastModified() + "/" + each.length())
+                .toList();
+    }
+}

@@ -1,0 +1,172 @@
+package org.tamberlane.node;
+
+import com.sun.net.httpserver.HttpServer;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.NodeConfig;
+import org.tamberlane.node.link.Dialer;
+import org.tamberlane.node.link.LinkListener;
+import org.tamberlane.node.link.Links;
+
+/** What every role's process has: its configuration, data folder, links, status pages and life cycle. */
+public final class Node<C extends NodeConfig> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
+    private static final int CRASH_STATUS = 70;
+
+    private final C self;
+    private final ConfigWatch config;
+    private final FileChannel dataDirLock;
+    private final Links links;
+    private final HttpServer http;
+    private final Readiness readiness = new Readiness();
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+
+    /** Opens a node without taking over the process, as a test needs. Its HTTP server is not yet started. */
+    public Node(Path configFile, FleetConfig fleet, C self) {
+        this.self = self;
+        this.config = new ConfigWatch(configFile, fleet, self.role());
+        this.dataDirLock = lock(self.dataDir());
+        this.links = new Links(fleet.tls());
+        this.http = bind(self.listenOn(self.httpPort()));
+        StatusPages.mount(http, readiness, metrics);
+        NodeMetrics.register(metrics, self, readiness, config);
+    }
+
+    /**
+     * Runs a node until the process ends.
+     *
+     * @param find picks the node's own settings, given its name; such as {@code FleetConfig::broker}
+     */
+    public static <C extends NodeConfig> void run(
+            NodeOptions options, BiFunction<FleetConfig, String, C> find, Service.Starter<C> starter) throws Exception {
+        FleetConfig fleet = options.readConfig();
+        C self = find.apply(fleet, options.name());
+        Node<C> node = new Node<>(options.configFile(), fleet, self);
+        Service service = starter.start(node);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> node.drainAndExit(service), "stop"));
+        node.http.start();
+        LOG.info(
+                "Started {} {} in {}, with status pages on {}",
+                self.role(),
+                self.name(),
+                self.region(),
+                self.listenOn(self.httpPort()));
+        while (true) {
+            Thread.sleep(RELOAD_INTERVAL);
+            node.config.poll();
+        }
+    }
+
+    /** Ends the process at once, with no drain. For a broken invariant, after which no state can be trusted. */
+    public static void crash(Throwable cause) {
+        LOG.error("Stopping after an internal error", cause);
+        Runtime.getRuntime().halt(CRASH_STATUS);
+    }
+
+    public C self() {
+        return self;
+    }
+
+    /** The configuration now in force. */
+    public FleetConfig fleet() {
+        return config.current();
+    }
+
+    /** Hears each later configuration, on the main thread. It may throw to refuse one. */
+    public void onReload(Consumer<FleetConfig> listener) {
+        config.onReload(listener);
+    }
+
+    public Links links() {
+        return links;
+    }
+
+    /** Keeps a link open to another node's address, by this region's route to it. */
+    public Dialer dial(Address target, LinkListener listener) {
+        return links.dial(fleet().route(self.region(), target), listener);
+    }
+
+    /** Serves the status pages, and any context added to it, with a virtual thread for each request. */
+    public HttpServer http() {
+        return http;
+    }
+
+    public Readiness readiness() {
+        return readiness;
+    }
+
+    public PrometheusRegistry metrics() {
+        return metrics;
+    }
+
+    @Override
+    public void close() throws IOException {
+        links.close();
+        http.stop(0);
+        dataDirLock.close();
+    }
+
+    private void drainAndExit(Service service) {
+        LOG.info("Draining");
+        readiness.startDraining();
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                Thread.sleep(DRAIN_LIMIT);
+                crash(new IllegalStateException("still draining after " + DRAIN_LIMIT.toSeconds() + " s"));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        try {
+            service.drain();
+            links.close();
+        } catch (Exception e) {
+            crash(e);
+        }
+        LOG.info("Stopped");
+        // Without this, a JVM that was sent SIGTERM reports failure.
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static FileChannel lock(Path dataDir) {
+        try {
+            Files.createDirectories(dataDir);
+            FileChannel lock =
+                    FileChannel.open(dataDir.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (lock.tryLock() == null) {
+                lock.close();
+                throw new UserError("data_dir: another process is using " + dataDir);
+            }
+            return lock;
+        } catch (IOException e) {
+            throw new UserError("data_dir: cannot write to " + dataDir + ": " + e, e);
+        }
+    }
+
+    private static HttpServer bind(Address address) {
+        // The JDK's server writes headers and body apart, which Nagle's algorithm would delay by 40 ms.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        try {
+            HttpServer server = HttpServer.create(address.resolve(), 1024);
+            server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+            return server;
+        } catch (IOException e) {
+            throw new UserError("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package org.tamberlane.node;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+
+/** Whether a node should be sent work. {@code /readyz} needs every check to pass, and {@code /readyz/NAME} one. */
+public final class Readiness {
+    private final Map<String, Supplier<Optional<String>>> checksByName = new ConcurrentSkipListMap<>();
+    private volatile boolean draining;
+
+    /** Adds a check, which gives the reason if the node is not ready. Any thread may call it, so it must not block. */
+    public void add(String name, Supplier<Optional<String>> whyNotReady) {
+        checksByName.put(name, whyNotReady);
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    void startDraining() {
+        draining = true;
+    }
+
+    Set<String> names() {
+        return checksByName.keySet();
+    }
+
+    Optional<String> whyNotReady(String name) {
+        return draining
+                ? Optional.of("draining")
+                : checksByName.getOrDefault(name, Optional::empty).get();
+    }
+}

@@ -1,0 +1,18 @@
+package org.tamberlane.node.config;
+
+/**
+ * A bearer token for the admin API.
+ *
+ * @param name who holds it, as the record of changes shows
+ */
+public record AdminToken(String name, Role role, Secret secret) {
+    /** Each role may do all that the one before it may. */
+    public enum Role {
+        /** Reads campaigns, spend and wins. */
+        READER,
+        /** Also changes campaigns. */
+        EDITOR,
+        /** Also runs the fleet. */
+        ADMIN
+    }
+}

@@ -1,0 +1,39 @@
+package org.tamberlane.node.config;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exchange, which posts to {@code /bid/NAME}.
+ *
+ * @param keys any one of them admits a request, in the {@code key} query parameter or in {@code keyHeader}
+ * @param bidExt a JSON object, written as the {@code ext} of each bid
+ * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
+ */
+public record ExchangeConfig(
+        String name,
+        List<Secret> keys,
+        String keyHeader,
+        Duration networkAllowance,
+        Duration defaultTmax,
+        boolean finalLosses,
+        @Nullable String seat,
+        @Nullable String bidExt,
+        String priceMacro,
+        PriceUnit priceUnit,
+        @Nullable PriceEncryption priceEncryption) {
+
+    /** What the number that replaces the price macro means. */
+    public enum PriceUnit {
+        /** Dollars for a thousand impressions. */
+        CPM,
+        /** Millionths of a dollar for a thousand impressions. */
+        CPM_MICROS,
+        /** Millionths of a dollar for one impression. */
+        IMPRESSION_MICROS
+    }
+
+    /** The two keys of Google's price encryption, each in web-safe base64. */
+    public record PriceEncryption(Secret encryptionKey, Secret integrityKey) {}
+}

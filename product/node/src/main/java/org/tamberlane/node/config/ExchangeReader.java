@@ -1,0 +1,63 @@
+package org.tamberlane.node.config;
+
+import java.time.Duration;
+import org.tamberlane.node.config.ExchangeConfig.PriceEncryption;
+import org.tamberlane.node.config.ExchangeConfig.PriceUnit;
+
+/** Reads one entry under {@code exchanges}. */
+final class ExchangeReader {
+    private static final int LEAST_KEY_LENGTH = 8;
+
+    private ExchangeReader() {}
+
+    static ExchangeConfig read(Setting exchange) {
+        exchange.allowing(
+                "name",
+                "key_files",
+                "key_header",
+                "network_allowance",
+                "default_tmax",
+                "final_losses",
+                "seat",
+                "bid_ext",
+                "price_macro",
+                "price_unit",
+                "price_encryption");
+        Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
+        Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
+        exchange.get("network_allowance")
+                .require(allowance.compareTo(defaultTmax) < 0, "must be shorter than default_tmax");
+        PriceEncryption encryption = exchange.get("price_encryption").optional(ExchangeReader::encryption);
+        exchange.get("price_unit")
+                .require(
+                        encryption == null || !exchange.get("price_unit").isAbsent(),
+                        "is required with price_encryption, since a wrong guess is off a thousandfold");
+        return new ExchangeConfig(
+                exchange.get("name").name(),
+                exchange.get("key_files").list(file -> file.secret(LEAST_KEY_LENGTH)),
+                exchange.get("key_header").or("X-Api-Key", s -> s.matching("[A-Za-z0-9_-]+", "an HTTP header's name")),
+                allowance,
+                defaultTmax,
+                exchange.get("final_losses").or(false, Setting::flag),
+                exchange.get("seat").optional(Setting::text),
+                exchange.get("bid_ext").optional(ExchangeReader::jsonObject),
+                exchange.get("price_macro")
+                        .or(
+                                "${AUCTION_PRICE}",
+                                s -> s.matching("[!-~&&[^\"\\\\&#]]{1,64}", "a macro such as ${AUCTION_PRICE}")),
+                exchange.get("price_unit").or(PriceUnit.CPM, s -> s.choice(PriceUnit.class)),
+                encryption);
+    }
+
+    private static String jsonObject(Setting setting) {
+        setting.require(setting.value().isObject(), "must be an object");
+        return setting.value().toString();
+    }
+
+    private static PriceEncryption encryption(Setting keys) {
+        keys.allowing("encryption_key_file", "integrity_key_file");
+        return new PriceEncryption(
+                keys.get("encryption_key_file").secret(LEAST_KEY_LENGTH),
+                keys.get("integrity_key_file").secret(LEAST_KEY_LENGTH));
+    }
+}

@@ -1,0 +1,96 @@
+package org.tamberlane.node.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.tamberlane.command.UserError;
+
+/**
+ * The fleet file, checked and with its defaults filled in. Every node reads the same one.
+ *
+ * @param horizon how long after its bid a notice is still taken
+ * @param winRetention how long the win log keeps a win
+ * @param dataDir holds a folder for each node on the machine, under the node's name
+ */
+public record FleetConfig(
+        int shards,
+        Duration winWindow,
+        Duration horizon,
+        Duration winRetention,
+        Path dataDir,
+        TlsFiles tls,
+        List<RegionConfig> regions,
+        List<LedgerConfig> ledgers,
+        List<BrokerConfig> brokers,
+        BidderTemplate bidders,
+        List<ExchangeConfig> exchanges,
+        Signing signing,
+        List<AdminToken> adminTokens) {
+
+    public static final String NAME_FORM = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+    public static final String NAME_RULE = "up to 63 letters, digits, dots, dashes or underscores";
+
+    /** Throws a {@link UserError} that names the setting at fault. */
+    public static FleetConfig read(Path file) {
+        return FleetReader.read(file);
+    }
+
+    public RegionConfig region(String name) {
+        return regions.stream()
+                .filter(region -> region.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> unknown(
+                        "region", name, regions.stream().map(RegionConfig::name).toList()));
+    }
+
+    public LedgerConfig ledger(String name) {
+        return named("ledger node", name, ledgers);
+    }
+
+    public BrokerConfig broker(String name) {
+        return named("broker", name, brokers);
+    }
+
+    public List<BrokerConfig> brokersIn(String region) {
+        return brokers.stream().filter(broker -> broker.region().equals(region)).toList();
+    }
+
+    /** The address that a node in {@code fromRegion} dials to reach {@code target}. */
+    public Address route(String fromRegion, Address target) {
+        return region(fromRegion).routes().getOrDefault(target, target);
+    }
+
+    /** The secrets that a node in this role reads, apart from its TLS key. */
+    public List<Secret> secretsOf(Role role) {
+        List<Secret> secrets = new ArrayList<>();
+        switch (role) {
+            case LEDGER -> adminTokens.forEach(token -> secrets.add(token.secret()));
+            case BROKER -> {}
+            case BIDDER -> {
+                signing.keys().forEach(key -> secrets.add(key.secret()));
+                for (ExchangeConfig exchange : exchanges) {
+                    secrets.addAll(exchange.keys());
+                    ExchangeConfig.PriceEncryption encryption = exchange.priceEncryption();
+                    if (encryption != null) {
+                        secrets.addAll(List.of(encryption.encryptionKey(), encryption.integrityKey()));
+                    }
+                }
+            }
+        }
+        return secrets;
+    }
+
+    private static <T extends NodeConfig> T named(String kind, String name, List<T> nodes) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        unknown(kind, name, nodes.stream().map(NodeConfig::name).toList()));
+    }
+
+    private static UserError unknown(String kind, String name, List<String> known) {
+        return new UserError(
+                "the fleet file has no " + kind + " named " + name + "; it has " + String.join(", ", known));
+    }
+}

@@ -1,0 +1,11 @@
+package org.tamberlane.node.config;
+
+import java.util.Map;
+
+/**
+ * A region.
+ *
+ * @param noticeUrl what its bids' notice URLs start with; it has no trailing slash
+ * @param routes for a node's address, the one that this region dials instead
+ */
+public record RegionConfig(String name, String noticeUrl, Map<Address, Address> routes) {}

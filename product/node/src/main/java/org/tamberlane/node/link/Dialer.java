@@ -1,0 +1,93 @@
+package org.tamberlane.node.link;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.config.Address;
+
+/** Keeps one link open to one address. Any thread may use it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, and that is watched.
+public final class Dialer implements AutoCloseable {
+    private static final long REDIAL_MILLIS = 200;
+
+    private final Address address;
+    private final EventLoop loop;
+    private final Bootstrap bootstrap;
+    private volatile @Nullable Link link;
+    private volatile boolean closed;
+
+    Dialer(Address address, LinkListener listener, EventLoop loop, Function<LinkListener, Bootstrap> bootstrapFor) {
+        this.address = address;
+        this.loop = loop;
+        this.bootstrap = bootstrapFor.apply(new LinkListener() {
+            @Override
+            public void opened(Link opened) {
+                link = opened;
+                listener.opened(opened);
+                if (closed) {
+                    opened.close();
+                }
+            }
+
+            @Override
+            public void received(Link from, byte[] frame) {
+                listener.received(from, frame);
+            }
+
+            @Override
+            public void closed(Link lost) {
+                link = null;
+                listener.closed(lost);
+            }
+        });
+    }
+
+    public boolean isConnected() {
+        return link != null;
+    }
+
+    /** As {@link Link#send}. Nothing is kept for a later connection. */
+    public boolean send(byte[] frame) {
+        Link current = link;
+        return current != null && current.send(frame);
+    }
+
+    /** Looks the name up on another thread, so that a slow name server cannot stall the links that work. */
+    void connect() {
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress resolved = address.resolve();
+            if (isDone()) {
+                return;
+            }
+            if (resolved.isUnresolved()) {
+                connectLater();
+                return;
+            }
+            Channel channel = bootstrap.connect(resolved).channel();
+            channel.closeFuture().addListener(_ -> connectLater());
+        });
+    }
+
+    private void connectLater() {
+        if (!isDone()) {
+            loop.schedule(this::connect, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private boolean isDone() {
+        return closed || loop.isShuttingDown();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        Link current = link;
+        if (current != null) {
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.tamberlane.node.link;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.TlsFiles;
+
+/**
+ * A node's connections to other nodes, over mutual TLS. A certificate from the fleet's own authority is what admits a
+ * peer, at whatever address it is reached. One thread serves them all.
+ */
+public final class Links implements AutoCloseable {
+    /** Shorter than the kernel's first repeat of a lost SYN, so that dialling never backs off. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 800;
+
+    private final SslContext serverTls;
+    private final SslContext clientTls;
+    private final EventLoopGroup loop;
+
+    public Links(TlsFiles files) {
+        try {
+            serverTls = finish(
+                    SslContextBuilder.forServer(
+                                    files.certFile().toFile(), files.keyFile().toFile())
+                            .clientAuth(ClientAuth.REQUIRE),
+                    files);
+            clientTls = finish(
+                    SslContextBuilder.forClient()
+                            .keyManager(
+                                    files.certFile().toFile(), files.keyFile().toFile())
+                            .endpointIdentificationAlgorithm(null),
+                    files);
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UserError("tls: " + e.getMessage(), e);
+        }
+        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("links", true), NioIoHandler.newFactory());
+    }
+
+    private static SslContext finish(SslContextBuilder builder, TlsFiles files) throws SSLException {
+        return builder.sslProvider(SslProvider.JDK)
+                .protocols("TLSv1.3")
+                .trustManager(files.caFile().toFile())
+                .build();
+    }
+
+    /** The thread that calls every listener. State that only it touches needs no lock. */
+    public ScheduledExecutorService thread() {
+        return loop.next();
+    }
+
+    /** Accepts links from now until {@link #close}, and returns the port. */
+    public int listen(Address address, LinkListener listener) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(initializer(serverTls, listener))
+                .bind(address.resolve())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UserError(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Keeps a link open to that address, dialling again whenever it is lost. */
+    public Dialer dial(Address address, LinkListener listener) {
+        Dialer dialer = new Dialer(
+                address,
+                listener,
+                loop.next(),
+                own -> new Bootstrap()
+                        .group(loop)
+                        .channel(NioSocketChannel.class)
+                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                        .handler(initializer(clientTls, own)));
+        dialer.connect();
+        return dialer;
+    }
+
+    private static ChannelInitializer<Channel> initializer(SslContext tls, LinkListener listener) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                FramedLink.install(channel, tls, listener);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+}
