@@ -78,15 +78,16 @@ public final class CampaignJson {
 
     private static Offer offer(Fields fields) {
         String id = fields.required("id").id();
-        Instant start = fields.optional("start_time", Value::time);
-        Instant end = fields.optional("end_time", Value::time);
+        ZoneId zone = fields.optional("time_zone", UTC, CampaignJson::zone);
+        Instant start = fields.optional("start_time", value -> value.time(zone));
+        Instant end = fields.optional("end_time", value -> value.time(zone));
         if (start != null && end != null && !end.isAfter(start)) {
             throw fields.invalid("end_time", "must be after start_time");
         }
         return new Offer(
                 id,
                 bidCpm(fields.required("bid_cpm")),
-                fields.optional("time_zone", UTC, CampaignJson::zone),
+                zone,
                 start,
                 end,
                 fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),

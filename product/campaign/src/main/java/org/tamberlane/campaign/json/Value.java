@@ -2,8 +2,12 @@ package org.tamberlane.campaign.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import java.text.Normalizer;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import org.tamberlane.campaign.Money;
 /** One JSON value and its path. Each reader returns it as a type, or throws an error that names the path. */
 public record Value(JsonNode node, String path) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}");
+    private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
     private static final int MAX_LINE_LENGTH = 255;
     private static final int MAX_SHOWN_LENGTH = 60;
 
@@ -56,7 +61,7 @@ public record Value(JsonNode node, String path) {
 
     /** A short name on one line, without the spaces around it. */
     public String line() {
-        String text = text(MAX_LINE_LENGTH).strip();
+        String text = Normalizer.normalize(text(MAX_LINE_LENGTH).strip(), Normalizer.Form.NFC);
         for (int i = 0; i < text.length(); i++) {
             if (Character.isISOControl(text.charAt(i))) {
                 throw invalid("must not hold a line break or another control character");
@@ -121,11 +126,13 @@ public record Value(JsonNode node, String path) {
         return money;
     }
 
-    /** An RFC 3339 time, to the millisecond. */
-    public Instant time() {
+    /** An RFC 3339 time, to the millisecond. A spreadsheet's cell may instead hold a local time in {@code zone}. */
+    public Instant time(ZoneId zone) {
         try {
-            OffsetDateTime time = OffsetDateTime.parse(node.asText());
-            if (time.getYear() >= 1970 && time.getYear() <= 9999) {
+            OffsetDateTime time = node instanceof POJONode cell && cell.getPojo() instanceof LocalDateTime local
+                    ? local.atZone(zone).toOffsetDateTime()
+                    : OffsetDateTime.parse(node.asText());
+            if (time.toEpochSecond() >= 0 && time.toInstant().isBefore(YEAR_10000)) {
                 return time.toInstant().truncatedTo(ChronoUnit.MILLIS);
             }
         } catch (DateTimeParseException e) {

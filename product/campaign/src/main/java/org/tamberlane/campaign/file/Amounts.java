@@ -1,0 +1,74 @@
+package org.tamberlane.campaign.file;
+
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/**
+ * Reads dollars as spreadsheets write them: {@code $1,234.50}, {@code 1.234,50} or {@code 1 234,5}. An amount such as
+ * {@code 1,234} reads either way, so it follows the file's other amounts, or is refused.
+ */
+final class Amounts {
+    private static final int MAX_LENGTH = 64;
+    private static final Pattern CURRENCY = Pattern.compile("(?i)^(?:US\\$|USD|\\$) *| *(?:USD|\\$)$");
+    private static final Pattern WITH_POINT =
+            Pattern.compile("(?:\\d*|[1-9]\\d{0,2}(?:[, '’]\\d{3})+)(?:\\.\\d+)?(?:[eE][+-]?\\d+)?");
+    private static final Pattern WITH_COMMA =
+            Pattern.compile("(?:\\d*|[1-9]\\d{0,2}(?:[. '’]\\d{3})+)(?:,\\d+)?(?:[eE][+-]?\\d+)?");
+    private static final Pattern GROUPING = Pattern.compile("[., '’]");
+
+    private final boolean pointIsUsual;
+    private boolean sawPoint;
+    private boolean sawComma;
+
+    Amounts(char separator) {
+        // Spreadsheets separate with semicolons where the comma is the decimal mark.
+        pointIsUsual = separator != ';';
+    }
+
+    void observe(String cell) {
+        String bare = bare(cell);
+        boolean point = read(bare, WITH_POINT, '.') != null;
+        boolean comma = read(bare, WITH_COMMA, ',') != null;
+        sawPoint |= point && !comma;
+        sawComma |= comma && !point;
+    }
+
+    /** The amount as a plain decimal, or the cell as it is if it is no amount. */
+    String plain(String cell, String field) {
+        String bare = bare(cell);
+        String byPoint = read(bare, WITH_POINT, '.');
+        String byComma = read(bare, WITH_COMMA, ',');
+        if (byPoint == null) {
+            return byComma == null ? cell : byComma;
+        }
+        if (byComma == null || byComma.equals(byPoint)) {
+            return byPoint;
+        }
+        if (sawComma && !sawPoint) {
+            return byComma;
+        }
+        if (!sawComma && (sawPoint || (pointIsUsual && bare.contains(".")))) {
+            return byPoint;
+        }
+        throw new InvalidFieldException(
+                field,
+                "'" + cell + "' could mean " + byPoint + " or " + byComma
+                        + "; write it with no thousands separator, and with two or four decimals");
+    }
+
+    private static String bare(String cell) {
+        return cell.length() > MAX_LENGTH
+                ? ""
+                : CURRENCY.matcher(Normalizer.normalize(cell, Normalizer.Form.NFKC))
+                        .replaceAll("");
+    }
+
+    private static @Nullable String read(String bare, Pattern form, char decimalMark) {
+        if (bare.isEmpty() || !form.matcher(bare).matches()) {
+            return null;
+        }
+        return GROUPING.matcher(bare).replaceAll(mark -> mark.group().charAt(0) == decimalMark ? "." : "");
+    }
+}

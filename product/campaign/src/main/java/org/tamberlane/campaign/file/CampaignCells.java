@@ -1,0 +1,50 @@
+package org.tamberlane.campaign.file;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.json.CampaignJson;
+
+/** A campaign as a spreadsheet's row, before {@link FormulaGuard} and quoting. It imports back unchanged. */
+public final class CampaignCells {
+    public static final List<String> HEADINGS =
+            Column.EXPORTED.stream().map(Column::path).toList();
+
+    /** Excel cuts a cell off at 32,767 characters. */
+    private static final int LONGEST_SAFE_CELL = 32_000;
+
+    private CampaignCells() {}
+
+    public static List<String> of(Campaign campaign) {
+        ObjectNode json = CampaignJson.write(campaign);
+        return Column.EXPORTED.stream()
+                .map(column -> column.isList()
+                        ? list(json.path("targeting").path(column.field()))
+                        : cell(json.path(column.field())))
+                .toList();
+    }
+
+    private static String cell(JsonNode value) {
+        return value.isContainerNode() ? value.toString() : value.asText();
+    }
+
+    /**
+     * Values between bars, or JSON where bars are unsafe: a value holds a separator, a spreadsheet would take a lone value
+     * for a number or date, or it may cut the cell off, which only JSON shows.
+     */
+    private static String list(JsonNode values) {
+        if (values.isEmpty()) {
+            return "";
+        }
+        String joined = values.valueStream().map(JsonNode::asText).collect(Collectors.joining("|"));
+        boolean unsafe = joined.length() > LONGEST_SAFE_CELL
+                || joined.startsWith("[")
+                || (values.size() == 1 && !Character.isLetter(joined.codePointAt(0)))
+                || values.valueStream()
+                        .anyMatch(value ->
+                                Sheet.LIST_SEPARATOR.matcher(value.asText()).find());
+        return unsafe ? values.toString() : joined;
+    }
+}

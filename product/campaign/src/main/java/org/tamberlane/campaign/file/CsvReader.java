@@ -1,0 +1,119 @@
+package org.tamberlane.campaign.file;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Splits CSV into rows. The separator and the header row are those that give the most known headings. */
+final class CsvReader {
+    private static final CsvFactory FACTORY =
+            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+    private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+    private static final int HEAD_CHARS = 16_384;
+    private static final int HEAD_ROWS = 20;
+    private static final int MAX_CELLS = 16_384;
+
+    private record Layout(char separator, int headerRow, List<String> headings, long known) {}
+
+    private CsvReader() {}
+
+    static List<Row> read(BufferedReader text) throws IOException {
+        Layout layout = findLayout(peek(text));
+        var sheet = new Sheet(layout.headings(), layout.separator());
+        List<Row> rows = new ArrayList<>();
+        int number = 1;
+        try (CsvParser parser = parser(text, layout.separator())) {
+            for (List<String> cells = next(parser); cells != null; number++, cells = next(parser)) {
+                if (number > layout.headerRow() && !cells.stream().allMatch(String::isEmpty)) {
+                    rows.add(sheet.add(number, cells));
+                    CampaignFile.checkRowCount(rows.size());
+                }
+            }
+        } catch (JsonProcessingException e) {
+            throw new UnreadableFileException(
+                    "row " + number + " is not valid CSV; check its quotation marks: " + e.getOriginalMessage());
+        }
+        return rows;
+    }
+
+    private static String peek(BufferedReader text) throws IOException {
+        text.mark(HEAD_CHARS + 1);
+        CharBuffer head = CharBuffer.allocate(HEAD_CHARS);
+        int read = 0;
+        while (read >= 0 && head.hasRemaining()) {
+            read = text.read(head);
+        }
+        text.reset();
+        return head.flip().toString();
+    }
+
+    private static Layout findLayout(String head) throws IOException {
+        Layout best = null;
+        for (char separator : SEPARATORS) {
+            List<List<String>> rows = firstRows(head, separator);
+            for (int i = 0; i < rows.size(); i++) {
+                List<Column> known = rows.get(i).stream()
+                        .map(Column::named)
+                        .filter(Objects::nonNull)
+                        .toList();
+                if (known.contains(Column.ID) && (best == null || known.size() > best.known())) {
+                    best = new Layout(separator, i + 1, rows.get(i), known.size());
+                }
+            }
+        }
+        if (best == null) {
+            throw new UnreadableFileException(
+                    head.isBlank()
+                            ? "the file is empty"
+                            : "none of the first " + HEAD_ROWS + " rows is a header with an id column");
+        }
+        return best;
+    }
+
+    private static List<List<String>> firstRows(String head, char separator) throws IOException {
+        List<List<String>> rows = new ArrayList<>();
+        try (CsvParser parser = parser(new StringReader(head), separator)) {
+            for (List<String> cells = next(parser); cells != null && rows.size() < HEAD_ROWS; cells = next(parser)) {
+                rows.add(cells);
+            }
+            return rows;
+        } catch (JsonProcessingException e) {
+            // The wrong separator, or the head ends inside a cell: the rows before that still count.
+            return rows;
+        }
+    }
+
+    private static CsvParser parser(Reader text, char separator) throws IOException {
+        CsvParser parser = FACTORY.createParser(text);
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+        // Trimming would take a tab that separates an empty cell for white space.
+        parser.configure(CsvParser.Feature.TRIM_SPACES, separator != '\t');
+        return parser;
+    }
+
+    private static @Nullable List<String> next(CsvParser parser) throws IOException {
+        if (parser.nextToken() == null) {
+            return null;
+        }
+        List<String> cells = new ArrayList<>();
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            String cell = parser.getText().strip();
+            cells.add(cell.isEmpty() ? "" : cell);
+            if (cells.size() > MAX_CELLS) {
+                throw new UnreadableFileException("a row has more than " + MAX_CELLS + " cells");
+            }
+        }
+        return cells;
+    }
+}

@@ -1,0 +1,102 @@
+package org.tamberlane.campaign.file;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.text.Normalizer;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/** Reads times as spreadsheets write them. Every spelling is tried, and a cell that two read differently is refused. */
+final class Times {
+    private static final List<DateTimeFormatter> SPELLINGS = Stream.of(
+                    "uuuu-M-d",
+                    "uuuu/M/d",
+                    "uuuu.M.d",
+                    "M/d/uuuu",
+                    "d/M/uuuu",
+                    "M/d/uu",
+                    "d/M/uu",
+                    "M-d-uuuu",
+                    "d-M-uuuu",
+                    "d.M.uuuu",
+                    "d.M.uu",
+                    "d-MMM-uuuu",
+                    "d-MMM-uu",
+                    "d MMM uuuu",
+                    "d MMMM uuuu",
+                    "MMM d[,] uuuu",
+                    "MMMM d[,] uuuu")
+            .map(Times::withTime)
+            .toList();
+
+    private Times() {}
+
+    /** RFC 3339 text, or a {@link LocalDateTime} if the cell gives no offset. A date alone means its first moment. */
+    static JsonNode read(String cell, String field) {
+        String text = Normalizer.normalize(cell, Normalizer.Form.NFKC).replace(" UTC", "Z");
+        Set<Temporal> readings = new LinkedHashSet<>();
+        SPELLINGS.forEach(spelling -> parse(text, spelling).ifPresent(readings::add));
+        if (readings.size() > 1) {
+            throw new InvalidFieldException(
+                    field,
+                    "'" + cell + "' could have the day or the month first; write the year first, as in 2027-01-31");
+        }
+        Temporal reading = readings.stream().findFirst().orElse(null);
+        return switch (reading) {
+            case OffsetDateTime time -> TextNode.valueOf(time.toInstant().toString());
+            case LocalDateTime local -> new POJONode(local);
+            case null, default -> TextNode.valueOf(cell);
+        };
+    }
+
+    private static Optional<Temporal> parse(String text, DateTimeFormatter spelling) {
+        var position = new ParsePosition(0);
+        try {
+            // Most spellings fail here, which is far cheaper than an exception.
+            if (spelling.parseUnresolved(text, position) == null || position.getIndex() < text.length()) {
+                return Optional.empty();
+            }
+            TemporalAccessor parsed = spelling.parse(text);
+            LocalTime time = parsed.query(TemporalQueries.localTime());
+            LocalDateTime local = LocalDate.from(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time);
+            var offset = parsed.query(TemporalQueries.offset());
+            return Optional.of(offset == null ? local : local.atOffset(offset));
+        } catch (DateTimeException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static DateTimeFormatter withTime(String date) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(date)
+                .appendPattern("[[,] h:mm[:ss][ ]a]")
+                .optionalStart()
+                .appendPattern("[,][ ]['T']H:mm[:ss")
+                .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+                .optionalEnd()
+                .optionalEnd()
+                .appendPattern("[ ][XXX][XX][X]")
+                .toFormatter(Locale.ENGLISH)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+}
