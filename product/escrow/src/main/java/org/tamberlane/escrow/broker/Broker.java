@@ -1,0 +1,64 @@
+package org.tamberlane.escrow.broker;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Outbox;
+
+/**
+ * A broker's whole behaviour. One thread calls it, with each message and with a tick about every 10 ms. Times are
+ * that thread's monotonic clock.
+ */
+public final class Broker {
+    private final List<ShardBroker> shards;
+
+    /** Peers are named by the caller: a ledger node by its name, a bidder by anything that finds its link. */
+    public Broker(
+            String name,
+            String region,
+            int shards,
+            Outbox toLedger,
+            Outbox toBidders,
+            RandomGenerator random,
+            long nowNanos) {
+        this.shards = IntStream.range(0, shards)
+                .mapToObj(shard -> new ShardBroker(shard, name, region, toLedger, toBidders, random, nowNanos))
+                .toList();
+    }
+
+    public void fromLedger(String ledger, Message message, long nowNanos) {
+        if (message.shard() < shards.size()) {
+            shards.get(message.shard()).fromLedger(ledger, message, nowNanos);
+        }
+    }
+
+    public void fromBidder(String bidder, Message message, long nowNanos) {
+        if (message.shard() < shards.size()) {
+            shards.get(message.shard()).fromBidder(bidder, message, nowNanos);
+        }
+    }
+
+    public void tick(long nowNanos) {
+        shards.forEach(shard -> shard.tick(nowNanos));
+    }
+
+    /** Sends the bidders to other brokers, then returns all unspent money to the ledger. */
+    public void drain(long nowNanos) {
+        shards.forEach(shard -> shard.drain(nowNanos));
+    }
+
+    public boolean isDrained() {
+        return shards.stream().allMatch(ShardBroker::isDrained);
+    }
+
+    /** Whether it takes on new bidders for every shard. */
+    public boolean isReady(long nowNanos) {
+        return shards.stream().allMatch(shard -> shard.isReady(nowNanos));
+    }
+
+    /** Live bidder leases, over all shards. */
+    public int bidderLeases() {
+        return shards.stream().mapToInt(ShardBroker::bidderLeases).sum();
+    }
+}

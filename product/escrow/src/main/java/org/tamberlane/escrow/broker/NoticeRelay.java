@@ -1,0 +1,97 @@
+package org.tamberlane.escrow.broker;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Receipt;
+
+/**
+ * Merges the bidders' batches of notices for the leader, and splits the receipts again. It may drop any batch, as a
+ * bidder repeats a win until it has a receipt.
+ */
+final class NoticeRelay {
+    private static final int BATCH_NOTICES = 4_000;
+    private static final int MOST_NOTICES = 300_000;
+    private static final long FORGET_NANOS = 4_000 * Terms.NANOS_PER_MILLI;
+
+    private record Part(String bidder, long batch, int size) {}
+
+    private record Merged(long startedNanos, List<Part> parts, List<Notice> notices) {}
+
+    private final int shard;
+    private final Outbox toLedger;
+    private final Outbox toBidders;
+    private final SequencedMap<Long, Merged> unansweredByBatch = new LinkedHashMap<>();
+    private long nextBatch;
+    private long firstUnsent;
+    private int notices;
+
+    /** The first batch number is random, so that receipts meant for an earlier process match nothing. */
+    NoticeRelay(int shard, Outbox toLedger, Outbox toBidders, long firstBatch) {
+        this.shard = shard;
+        this.toLedger = toLedger;
+        this.toBidders = toBidders;
+        this.nextBatch = firstBatch;
+        this.firstUnsent = firstBatch;
+    }
+
+    void add(String bidder, Notices batch, long nowNanos) {
+        boolean onlyLosses = batch.notices().stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
+        if (notices >= (onlyLosses ? MOST_NOTICES / 4 : MOST_NOTICES)) {
+            return;
+        }
+        Merged merged = firstUnsent == nextBatch ? null : unansweredByBatch.get(nextBatch - 1);
+        if (merged == null || merged.notices.size() >= BATCH_NOTICES) {
+            merged = new Merged(nowNanos, new ArrayList<>(), new ArrayList<>());
+            unansweredByBatch.put(nextBatch++, merged);
+        }
+        merged.parts.add(new Part(bidder, batch.batch(), batch.notices().size()));
+        merged.notices.addAll(batch.notices());
+        notices += batch.notices().size();
+    }
+
+    void flush(String leader) {
+        for (; firstUnsent != nextBatch; firstUnsent++) {
+            Merged merged = unansweredByBatch.get(firstUnsent);
+            if (merged != null) {
+                toLedger.send(leader, new Notices(shard, firstUnsent, merged.notices));
+            }
+        }
+    }
+
+    /** Gives a new leader what the last one left unanswered. */
+    void resend(String leader) {
+        if (!unansweredByBatch.isEmpty()) {
+            firstUnsent = unansweredByBatch.firstEntry().getKey();
+            flush(leader);
+        }
+    }
+
+    void deliver(Receipts receipts) {
+        Merged merged = unansweredByBatch.get(receipts.batch());
+        if (merged == null || merged.notices.size() != receipts.receipts().size()) {
+            return;
+        }
+        unansweredByBatch.remove(receipts.batch());
+        notices -= merged.notices.size();
+        int start = 0;
+        for (Part part : merged.parts) {
+            List<Receipt> share = receipts.receipts().subList(start, start + part.size);
+            toBidders.send(part.bidder, new Receipts(shard, part.batch, share));
+            start += part.size;
+        }
+    }
+
+    void forgetOld(long nowNanos) {
+        while (!unansweredByBatch.isEmpty()
+                && nowNanos - unansweredByBatch.firstEntry().getValue().startedNanos >= FORGET_NANOS) {
+            notices -= unansweredByBatch.pollFirstEntry().getValue().notices.size();
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package org.tamberlane.escrow.broker;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.DefinitionReader;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Definitions;
+import org.tamberlane.escrow.message.Message.Ended;
+import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.message.Message.Leads;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Opened;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Outbox;
+
+/** A broker's dealings with one shard: it follows the leader, keeps a lease there, and routes each message. */
+final class ShardBroker {
+    private static final long OPEN_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
+
+    /** A leader that is silent this long yields to any that speaks, as terms start again after a restore. */
+    private static final long LEADER_SILENCE_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
+
+    /** How long a draining broker waits for its bidders to move. */
+    private static final long DRAIN_NANOS = 4_000 * Terms.NANOS_PER_MILLI;
+
+    private final int shard;
+    private final String name;
+    private final String region;
+    private final Outbox toLedger;
+    private final Outbox toBidders;
+    private final RandomGenerator random;
+    private final Feed<Listing> listings = new Feed<>();
+    private final Feed<Definition> definitions = new Feed<>();
+    private final DefinitionReader definitionReader;
+    private final NoticeRelay notices;
+
+    private @Nullable String leader;
+    private long leaderTerm;
+    private long leaderHeardNanos;
+    private @Nullable Treasury treasury;
+    private long openNonce;
+    private long nextOpenNanos;
+    private boolean draining;
+    private long drainUntilNanos;
+
+    ShardBroker(
+            int shard,
+            String name,
+            String region,
+            Outbox toLedger,
+            Outbox toBidders,
+            RandomGenerator random,
+            long nowNanos) {
+        this.shard = shard;
+        this.name = name;
+        this.region = region;
+        this.toLedger = toLedger;
+        this.toBidders = toBidders;
+        this.random = random;
+        this.definitionReader = new DefinitionReader(shard, nowNanos);
+        this.notices = new NoticeRelay(shard, toLedger, toBidders, random.nextLong());
+        this.openNonce = random.nextLong();
+        this.nextOpenNanos = nowNanos;
+    }
+
+    void fromLedger(String ledger, Message message, long nowNanos) {
+        switch (message) {
+            case Leads leads -> follow(ledger, leads.term(), nowNanos);
+            case Opened opened
+            when treasury == null && opened.nonce() == openNonce -> {
+                openNonce = random.nextLong();
+                treasury = new Treasury(shard, opened.lease(), listings, nowNanos);
+            }
+            case Reply reply
+            when treasury != null && treasury.accept(reply, nowNanos) -> {
+                for (Listing listing : reply.listings()) {
+                    if (listings.add(listing)) {
+                        definitionReader.expect(listing);
+                        treasury.list(listing, nowNanos);
+                    }
+                }
+                treasury.onReplyApplied(nowNanos);
+            }
+            // The bidders' leases go with it.
+            case Ended ended when treasury != null && ended.lease() == treasury.lease() -> treasury = null;
+            case Definitions page -> definitionReader.accept(page, nowNanos).forEach(definitions::add);
+            case Receipts receipts -> notices.deliver(receipts);
+            default -> {}
+        }
+    }
+
+    void fromBidder(String bidder, Message message, long nowNanos) {
+        switch (message) {
+            case Open open
+            when treasury != null && isReady(nowNanos) ->
+                toBidders.send(bidder, new Opened(shard, open.nonce(), treasury.openBidderLease(nowNanos)));
+            case Renewal renewal -> {
+                Message answer = treasury == null
+                        ? new Ended(shard, renewal.lease())
+                        : treasury.answer(renewal, draining, nowNanos);
+                if (answer != null) {
+                    toBidders.send(bidder, answer);
+                }
+            }
+            case FetchDefinitions fetch -> toBidders.send(bidder, Definitions.page(fetch, definitions));
+            case Notices batch -> notices.add(bidder, batch, nowNanos);
+            default -> {}
+        }
+    }
+
+    void tick(long nowNanos) {
+        if (treasury != null) {
+            boolean spent = treasury.hasRunOutOfLeaseIds();
+            if (spent || (draining && (treasury.bidderLeases() == 0 || nowNanos - drainUntilNanos >= 0))) {
+                treasury.close(nowNanos);
+            }
+            treasury.tick(nowNanos);
+        }
+        notices.forgetOld(nowNanos);
+        if (leader == null) {
+            return;
+        }
+        notices.flush(leader);
+        definitionReader.fetchIfBehind(toLedger, leader, nowNanos);
+        if (treasury == null) {
+            if (!draining && nowNanos - nextOpenNanos >= 0) {
+                nextOpenNanos = nowNanos + OPEN_RETRY_NANOS;
+                toLedger.send(leader, new Open(shard, openNonce, name, region));
+            }
+        } else if (treasury.isRenewalDue(nowNanos)) {
+            toLedger.send(leader, treasury.renew(listings.lastSequence(), treasury.isClosing(), nowNanos));
+        }
+    }
+
+    void drain(long nowNanos) {
+        if (!draining) {
+            draining = true;
+            drainUntilNanos = nowNanos + DRAIN_NANOS;
+        }
+    }
+
+    boolean isDrained() {
+        return draining && treasury == null;
+    }
+
+    boolean isReady(long nowNanos) {
+        return !draining && treasury != null && treasury.takesBidders(nowNanos);
+    }
+
+    int bidderLeases() {
+        return treasury == null ? 0 : treasury.bidderLeases();
+    }
+
+    private void follow(String ledger, long term, long nowNanos) {
+        if (leader != null && term < leaderTerm && nowNanos - leaderHeardNanos < LEADER_SILENCE_NANOS) {
+            return;
+        }
+        if (term != leaderTerm || !ledger.equals(leader)) {
+            notices.resend(ledger);
+        }
+        leader = ledger;
+        leaderTerm = term;
+        leaderHeardNanos = nowNanos;
+    }
+}

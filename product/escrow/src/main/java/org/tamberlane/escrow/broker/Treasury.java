@@ -1,0 +1,190 @@
+package org.tamberlane.escrow.broker;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.Grantor;
+import org.tamberlane.escrow.lease.Holder;
+import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Ended;
+import org.tamberlane.escrow.message.Message.Renewal;
+
+/** One lease from the ledger, and the bidders' leases that live and end with it. */
+final class Treasury extends Holder<Pool> implements Grantor<Loan> {
+    /** Money used is reported this long afterwards, unless the pool has other news first. */
+    private static final long REPORT_USED_NANOS = 5_000 * Terms.NANOS_PER_MILLI;
+
+    /** New bidders are taken on once replies have come this steadily for this long. */
+    private static final long STEADY_NANOS = 600 * Terms.NANOS_PER_MILLI;
+
+    private record Review(Pool pool, long dueNanos) {}
+
+    private final int shard;
+    private final Feed<Listing> listings;
+    private final Long2ObjectLinkedOpenHashMap<Lease<Loan>> bidderLeases = new Long2ObjectLinkedOpenHashMap<>();
+    private final ArrayDeque<Review> reviews = new ArrayDeque<>();
+    private int leasesOpened;
+    private long steadySinceNanos;
+    private long repliedNanos;
+    private boolean closing;
+
+    /** The time of the call in progress, for the grantor's callbacks. */
+    private long nowNanos;
+
+    Treasury(int shard, long lease, Feed<Listing> listings, long nowNanos) {
+        super(shard, lease, nowNanos);
+        this.shard = shard;
+        this.listings = listings;
+        this.repliedNanos = nowNanos - STEADY_NANOS;
+        listings.all().forEach(listing -> list(listing, nowNanos));
+    }
+
+    long openBidderLease(long nowNanos) {
+        long id = Terms.bidderLease(lease(), leasesOpened++);
+        bidderLeases.put(id, new Lease<>(id, millis(nowNanos)));
+        return id;
+    }
+
+    /** The answer to a bidder's renewal, if it is owed one. */
+    @Nullable
+    Message answer(Renewal renewal, boolean leaving, long nowNanos) {
+        this.nowNanos = nowNanos;
+        Lease<Loan> lease = bidderLeases.get(renewal.lease());
+        if (lease == null) {
+            return new Ended(shard, renewal.lease());
+        }
+        if (renewal.listingsSeen() > listings.lastSequence()) {
+            // It knows generations from another broker that this one has yet to hear of.
+            return null;
+        }
+        return switch (lease.renew(renewal, millis(nowNanos), this)) {
+            case OUTDATED -> null;
+            case RENEWED ->
+                lease.reply(
+                        renewal, Math.max(0, permitUntilNanos() - nowNanos), stampMillis(), leaving, stops(), listings);
+            case ENDED -> {
+                bidderLeases.remove(lease.id());
+                yield new Ended(shard, lease.id());
+            }
+        };
+    }
+
+    void onReplyApplied(long nowNanos) {
+        if (nowNanos - repliedNanos >= Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI) {
+            steadySinceNanos = nowNanos + STEADY_NANOS;
+        }
+        repliedNanos = nowNanos;
+    }
+
+    /**
+     * After an outage of the ledger every bidder is looking for a better broker. Waiting a little lets each find that
+     * its own is back too.
+     */
+    boolean takesBidders(long nowNanos) {
+        boolean steady = leasesOpened == 0 || nowNanos - steadySinceNanos >= 0;
+        return !closing && !hasRunOutOfLeaseIds() && nowNanos - repliedNanos < STEADY_NANOS && steady;
+    }
+
+    void tick(long nowNanos) {
+        this.nowNanos = nowNanos;
+        for (Lease<Loan> lease : List.copyOf(bidderLeases.values())) {
+            if (lease.isOverdue(millis(nowNanos))) {
+                bidderLeases.remove(lease.id()).expire(this);
+            }
+        }
+        while (!reviews.isEmpty() && nowNanos - reviews.getFirst().dueNanos >= 0) {
+            Pool pool = reviews.removeFirst().pool;
+            pool.underReview = false;
+            pool.resize(nowNanos);
+            report(pool);
+            if (!pool.isIdle(nowNanos)) {
+                reviewLater(pool, nowNanos);
+            }
+        }
+    }
+
+    /** Gives up the lease. What bidders still hold counts as used, as they may bid until their permits run out. */
+    void close(long nowNanos) {
+        if (!closing) {
+            this.nowNanos = nowNanos;
+            closing = true;
+            recallAll(nowNanos);
+            bidderLeases.values().forEach(lease -> lease.expire(this));
+            bidderLeases.clear();
+        }
+    }
+
+    boolean isClosing() {
+        return closing;
+    }
+
+    boolean hasRunOutOfLeaseIds() {
+        return leasesOpened == Terms.BIDDER_LEASES_PER_BROKER_LEASE;
+    }
+
+    int bidderLeases() {
+        return bidderLeases.size();
+    }
+
+    @Override
+    protected Pool open(Listing listing) {
+        return new Pool(listing);
+    }
+
+    @Override
+    protected void onListed(Pool pool, long nowNanos) {
+        balance(pool, nowNanos);
+    }
+
+    @Override
+    protected void onGranted(Pool pool, long moreNanos, long nowNanos) {
+        balance(pool, nowNanos);
+    }
+
+    @Override
+    public @Nullable Loan open(Lease<Loan> lease, int campaign, int generation) {
+        Pool pool = current(campaign);
+        return pool != null && pool.generation == generation ? new Loan(pool, lease) : null;
+    }
+
+    @Override
+    public void reported(
+            Lease<Loan> lease, Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos) {
+        Pool pool = loan.pool;
+        pool.onReport(loan, newlyUsedNanos, newlyReturnedNanos, unmetBeforeNanos, nowNanos);
+        balance(pool, nowNanos);
+        if (pool.isRecalled()) {
+            if (newlyUsedNanos > 0) {
+                report(pool);
+            }
+            if (loan.unspentNanos() == 0) {
+                lease.remove(loan);
+            }
+        } else if (newlyUsedNanos > 0) {
+            reviewLater(pool, nowNanos);
+        }
+    }
+
+    private void balance(Pool pool, long nowNanos) {
+        pool.lend();
+        if (pool.resize(nowNanos)) {
+            report(pool);
+        }
+    }
+
+    private void reviewLater(Pool pool, long nowNanos) {
+        if (!pool.underReview) {
+            pool.underReview = true;
+            reviews.addLast(new Review(pool, nowNanos + REPORT_USED_NANOS));
+        }
+    }
+
+    private static long millis(long nanos) {
+        return Math.floorDiv(nanos, Terms.NANOS_PER_MILLI);
+    }
+}

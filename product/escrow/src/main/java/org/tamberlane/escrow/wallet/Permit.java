@@ -1,0 +1,73 @@
+package org.tamberlane.escrow.wallet;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.Stops;
+
+/**
+ * The right to bid from one lease for a short time. A bidding thread takes one permit for a request, reserves under
+ * it, puts its lease and stamp in the token, and must not send the bid after {@link #untilNanos}.
+ */
+public final class Permit {
+    private final long lease;
+    private final long untilNanos;
+    private final long stampMillis;
+    private final Stops stops;
+    private final AtomicReferenceArray<@Nullable Slice> sliceByCampaign;
+
+    Permit(
+            long lease,
+            long untilNanos,
+            long stampMillis,
+            Stops stops,
+            AtomicReferenceArray<@Nullable Slice> sliceByCampaign) {
+        this.lease = lease;
+        this.untilNanos = untilNanos;
+        this.stampMillis = stampMillis;
+        this.stops = stops;
+        this.sliceByCampaign = sliceByCampaign;
+    }
+
+    static Permit none(long nowNanos) {
+        return new Permit(0, nowNanos, 0, Stops.NONE, new AtomicReferenceArray<>(0));
+    }
+
+    /**
+     * Takes money for one bid, and returns the slice to commit or cancel it on. Returns null if there is too little,
+     * or if the definition that the caller matched on, named by its sequence, is not the current one.
+     */
+    public @Nullable Slice reserve(int campaign, long revision, long nanos) {
+        Slice slice = slice(campaign);
+        return slice != null && slice.listing().revision() == revision && slice.reserve(nanos) ? slice : null;
+    }
+
+    /** Whether a campaign has any money here. */
+    public boolean isFunded(int campaign) {
+        Slice slice = slice(campaign);
+        return slice != null && slice.availableNanos() > 0;
+    }
+
+    public boolean isValid(long nowNanos) {
+        return untilNanos - nowNanos > 0;
+    }
+
+    public long lease() {
+        return lease;
+    }
+
+    public long untilNanos() {
+        return untilNanos;
+    }
+
+    public long stampMillis() {
+        return stampMillis;
+    }
+
+    public Stops stops() {
+        return stops;
+    }
+
+    private @Nullable Slice slice(int campaign) {
+        return campaign < sliceByCampaign.length() ? sliceByCampaign.get(campaign) : null;
+    }
+}

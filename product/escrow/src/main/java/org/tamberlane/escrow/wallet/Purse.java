@@ -1,0 +1,150 @@
+package org.tamberlane.escrow.wallet;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.Holder;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message.Renewal;
+
+/** One lease from one broker, and its slices. */
+final class Purse extends Holder<Slice> {
+    private static final long REVIEW_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
+
+    private record Review(Slice slice, long dueNanos) {}
+
+    final String broker;
+    final long openedNanos;
+
+    /** The broker is shutting down, or its link has broken. */
+    boolean brokerIsLeaving;
+
+    private final IntConsumer onFunded;
+    private final Queue<Slice> touchedSlices = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Review> reviews = new ArrayDeque<>();
+    private AtomicReferenceArray<@Nullable Slice> sliceByCampaign = new AtomicReferenceArray<>(0);
+    private @Nullable Slice lastRecalled;
+    private boolean closing;
+
+    Purse(int shard, long lease, String broker, IntConsumer onFunded, long nowNanos) {
+        super(shard, lease, nowNanos);
+        this.broker = broker;
+        this.onFunded = onFunded;
+        this.openedNanos = nowNanos;
+    }
+
+    Permit permit() {
+        return new Permit(lease(), permitUntilNanos(), stampMillis(), stops(), sliceByCampaign);
+    }
+
+    /** Asks for what another purse has learned that each campaign needs. */
+    void inherit(Purse last, long nowNanos) {
+        for (Slice slice : accounts()) {
+            Slice before = last.current(slice.campaign);
+            if (before != null) {
+                slice.appetite.inherit(before.appetite, nowNanos);
+                review(slice, nowNanos);
+            }
+        }
+    }
+
+    /** Catches up with the bidding threads, and reports. */
+    Renewal nextRenewal(long listingsSeen, long nowNanos) {
+        for (int left = touchedSlices.size(); left > 0; left--) {
+            review(touchedSlices.remove(), nowNanos);
+        }
+        while (!reviews.isEmpty() && nowNanos - reviews.getFirst().dueNanos >= 0) {
+            Slice slice = reviews.removeFirst().slice;
+            slice.underReview = false;
+            review(slice, nowNanos);
+        }
+        boolean nothingReserved = closing && accounts().stream().allMatch(slice -> slice.unspentNanos() == 0);
+        return renew(listingsSeen, nothingReserved, nowNanos);
+    }
+
+    /** Stops spending. The lease ends once every reservation has been committed or cancelled. */
+    void close(long nowNanos) {
+        closing = true;
+        recallAll(nowNanos);
+    }
+
+    boolean isClosing() {
+        return closing;
+    }
+
+    void announceFunded() {
+        for (Slice slice : accounts()) {
+            announceIfFunded(slice);
+        }
+    }
+
+    @Override
+    protected Slice open(Listing listing) {
+        return new Slice(listing, touchedSlices);
+    }
+
+    @Override
+    protected void onListed(Slice slice, long nowNanos) {
+        if (slice.isRecalled()) {
+            lastRecalled = slice;
+        } else if (lastRecalled != null && lastRecalled.campaign == slice.campaign) {
+            // A new generation directly follows the recall of the last.
+            slice.appetite.inherit(lastRecalled.appetite, nowNanos);
+            lastRecalled = null;
+        }
+        publish(slice.campaign, slice.isRecalled() ? null : slice);
+        review(slice, nowNanos);
+    }
+
+    @Override
+    protected void onGranted(Slice slice, long moreNanos, long nowNanos) {
+        if (slice.isRecalled()) {
+            slice.returnedNanos += moreNanos;
+            report(slice);
+        } else {
+            slice.deposit(moreNanos);
+            announceIfFunded(slice);
+        }
+    }
+
+    private void review(Slice slice, long nowNanos) {
+        long returnedBefore = slice.returnedNanos;
+        long wantedBefore = slice.wantedNanos;
+        long newlyUsed = slice.collectUsed();
+        if (slice.isRecalled()) {
+            slice.giveBack(Long.MAX_VALUE);
+        } else {
+            slice.appetite.resize(slice, newlyUsed, nowNanos);
+            if (!slice.underReview && !slice.appetite.isIdle(slice, nowNanos)) {
+                slice.underReview = true;
+                reviews.addLast(new Review(slice, nowNanos + REVIEW_NANOS));
+            }
+            announceIfFunded(slice);
+        }
+        if (newlyUsed > 0 || slice.returnedNanos != returnedBefore || slice.wantedNanos != wantedBefore) {
+            report(slice);
+        }
+    }
+
+    private void announceIfFunded(Slice slice) {
+        if (!slice.isRecalled() && slice.availableNanos() > 0) {
+            onFunded.accept(slice.campaign);
+        }
+    }
+
+    private void publish(int campaign, @Nullable Slice slice) {
+        if (campaign >= sliceByCampaign.length()) {
+            var larger =
+                    new AtomicReferenceArray<@Nullable Slice>(Math.max(campaign + 1, 2 * sliceByCampaign.length()));
+            for (int i = 0; i < sliceByCampaign.length(); i++) {
+                larger.setPlain(i, sliceByCampaign.getPlain(i));
+            }
+            sliceByCampaign = larger;
+        }
+        sliceByCampaign.set(campaign, slice);
+    }
+}
