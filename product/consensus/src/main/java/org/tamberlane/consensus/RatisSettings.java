@@ -1,0 +1,52 @@
+package org.tamberlane.consensus;
+
+import java.util.Map;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+
+/** Where this project departs from Ratis's defaults, and why. */
+final class RatisSettings {
+    private static final Map<String, String> VALUES = Map.ofEntries(
+            // Replicas are up to 150 ms apart, so many appends must be in flight.
+            Map.entry("raft.grpc.server.leader.outstanding.appends.max", "128"),
+            Map.entry("raft.grpc.flow.control.window", "8MB"),
+            Map.entry("raft.server.log.appender.wait-time.min", "5ms"),
+            Map.entry("raft.server.rpc.timeout.min", "600ms"),
+            Map.entry("raft.server.rpc.timeout.max", "900ms"),
+            // The default doubles the entries to record the commit index, a guard that the gate makes needless.
+            Map.entry("raft.server.log.log-metadata.enabled", "false"),
+            // That path tells appends in flight apart by index alone, whatever their term.
+            Map.entry("raft.server.log.append-entries.compose.enabled", "false"),
+            // A torn or damaged tail is cut off. That leaves an older log, which the gate handles.
+            Map.entry("raft.server.log.corruption.policy", "WARN_AND_RETURN"),
+            // By default a process that was frozen for a minute shuts Raft down.
+            Map.entry("raft.server.close.threshold", "3650d"),
+            // By default a follower that returns waits 5 s for entries, and a deposed leader sits out for 10 s.
+            Map.entry("raft.server.log.appender.retry.policy", "10ms,3, 200ms,2000000000"),
+            Map.entry("raft.server.leaderelection.leader.step-down.wait-time", "2s"),
+            Map.entry("raft.server.read.option", "LINEARIZABLE"),
+            Map.entry("raft.server.read.timeout", "5s"),
+            // Each snapshot chunk must cross a slow link well within the request time-out.
+            Map.entry("raft.server.log.appender.snapshot.chunk.size.max", "1MB"),
+            Map.entry("raft.server.log.appender.buffer.byte-limit", (ReplicatedLog.MAX_ENTRY_BYTES + 4096) + "B"),
+            Map.entry("raft.server.log.write.buffer.size", (ReplicatedLog.MAX_ENTRY_BYTES + 8192) + "B"),
+            Map.entry("raft.server.log.segment.size.max", "16MB"),
+            Map.entry("raft.server.log.segment.cache.num.max", "2"),
+            // A new member is admitted only when it is close behind, and has time to take a snapshot first.
+            Map.entry("raft.server.staging.catchup.gap", "200"),
+            Map.entry("raft.server.staging.timeout", "300s"),
+            // By default each group of event loops has two threads a core.
+            Map.entry("raft.grpc.server.boss-group.size", "1"),
+            Map.entry("raft.grpc.server.worker-group.size", "1"),
+            Map.entry("raft.grpc.client.worker-group.size", "2"));
+
+    private RatisSettings() {}
+
+    static RaftProperties of(ReplicaSettings settings) {
+        RaftProperties properties = new RaftProperties();
+        VALUES.forEach(properties::set);
+        GrpcConfigKeys.Server.setHost(properties, settings.listen().getHostString());
+        GrpcConfigKeys.Server.setPort(properties, settings.listen().getPort());
+        return properties;
+    }
+}

@@ -1,0 +1,159 @@
+package org.tamberlane.consensus;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.storage.ShardFolder;
+import org.tamberlane.consensus.transport.GuardedTransport;
+import org.tamberlane.consensus.transport.Prober;
+import org.tamberlane.consensus.transport.ShardGuard;
+
+/** One process's replicas of every shard: a Ratis server with a Raft group for each. */
+public final class Replica<R> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final ReplicaSettings settings;
+    private final Consumer<Throwable> onFailure;
+    private final RaftServer server;
+    private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
+    private final List<ReplicatedLog<R>> logs = new ArrayList<>();
+    private final Map<String, Prober> probersByPeer = new TreeMap<>();
+    private volatile boolean running;
+
+    /**
+     * Starts on whatever the directory holds. A shard with no log there, or a damaged one, is rebuilt from its peers.
+     *
+     * @param onFailure told when the replica can't go on, as with a full disk or a broken invariant
+     */
+    public Replica(ReplicaSettings settings, List<? extends ReplicatedState<R>> shards, Consumer<Throwable> onFailure)
+            throws IOException {
+        List<ShardGuard> guards = new ArrayList<>();
+        this.settings = settings;
+        this.onFailure = onFailure;
+        RaftProperties properties = RatisSettings.of(settings);
+        GuardedTransport transport = new GuardedTransport(settings);
+        // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
+        RaftServerConfigKeys.setStorageDir(properties, List.of());
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(settings.name()))
+                .setParameters(transport.install(properties))
+                .setProperties(properties)
+                .setStateMachineRegistry(machinesByGroup::get)
+                .build();
+        RaftServerConfigKeys.setStorageDir(
+                properties,
+                List.of(Files.createDirectories(settings.directory()).toFile()));
+        server.start();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            ShardFolder folder = new ShardFolder(settings.directory(), shard);
+            ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
+            RaftServer.Division division = server.getDivision(folder.groupId());
+            ShardGuard guard =
+                    new ShardGuard(division, folder, settings.members().size(), machine::isWhole);
+            logs.add(new ReplicatedLog<>(division, machine, guard, settings));
+            guards.add(guard);
+        }
+        running = true;
+        guards.forEach(transport::admit);
+        settings.members().keySet().stream()
+                .filter(member -> !member.equals(settings.name()))
+                .forEach(peer -> probersByPeer.put(peer, transport.probe(peer)));
+    }
+
+    /** Declares that this replica's empty logs are a new cluster's. Without that, a replica only ever joins one. */
+    public static void found(Path directory, int shards) throws IOException {
+        for (int shard = 0; shard < shards; shard++) {
+            new ShardFolder(directory, shard).markWitness();
+        }
+    }
+
+    public ReplicatedLog<R> log(int shard) {
+        return logs.get(shard);
+    }
+
+    /** The other replicas that answered when last asked, which is at most a few seconds ago. */
+    public List<String> reachablePeers() {
+        return probersByPeer.entrySet().stream()
+                .filter(peer -> peer.getValue().isReachable())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        running = false;
+        probersByPeer.values().forEach(Prober::close);
+        server.close();
+    }
+
+    static List<RaftPeer> peers(ReplicaSettings settings) {
+        return new TreeMap<>(settings.members())
+                .entrySet().stream()
+                        .map(member -> RaftPeer.newBuilder()
+                                .setId(member.getKey())
+                                .setAddress(member.getValue())
+                                .build())
+                        .toList();
+    }
+
+    private ShardMachine<R> loadOrSetAside(ShardFolder folder, ReplicatedState<R> state) throws IOException {
+        try {
+            return load(folder, state);
+        } catch (IOException | RuntimeException e) {
+            if (!isDamage(e) || settings.members().size() == 1) {
+                throw new IOException("Can't load the log in " + settings.directory() + ": " + e.getMessage(), e);
+            }
+            LOG.error("A shard's files are damaged. They are now in {}; rebuilding from peers", folder.setAside(), e);
+            return load(folder, state);
+        }
+    }
+
+    private ShardMachine<R> load(ShardFolder folder, ReplicatedState<R> state) throws IOException {
+        ShardMachine<R> machine = new ShardMachine<>(state, folder, settings.snapshotEveryBytes(), this::fail);
+        machinesByGroup.put(folder.groupId(), machine);
+        RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
+        ClientId client = ClientId.randomId();
+        server.groupManagement(GroupManagementRequest.newAdd(client, server.getId(), 0, group, false));
+        long firstLogged = server.getDivision(folder.groupId()).getRaftLog().getStartIndex();
+        if (firstLogged > machine.getLastAppliedTermIndex().getIndex() + 1) {
+            server.groupManagement(
+                    GroupManagementRequest.newRemove(client, server.getId(), 1, folder.groupId(), false, false));
+            throw new CorruptedFileException(
+                    folder.snapshots().toFile(), "entries before " + firstLogged + " are missing");
+        }
+        return machine;
+    }
+
+    /** Tells files that make no sense from files that can't be read or written at present. */
+    private static boolean isDamage(Exception failure) {
+        List<Throwable> causes = Throwables.getCausalChain(failure);
+        return causes.stream().anyMatch(CorruptedFileException.class::isInstance)
+                || causes.stream().skip(1).noneMatch(IOException.class::isInstance);
+    }
+
+    private void fail(Throwable cause) {
+        if (running) {
+            onFailure.accept(cause);
+        }
+    }
+}

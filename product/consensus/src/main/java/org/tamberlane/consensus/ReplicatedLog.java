@@ -1,0 +1,153 @@
+package org.tamberlane.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.transport.ShardGuard;
+
+/** One shard's log, as one replica sees it. Safe for any thread. */
+public final class ReplicatedLog<R> {
+    public static final int MAX_ENTRY_BYTES = 12 << 20;
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(1500);
+
+    private final RaftServer.Division division;
+    private final ShardMachine<R> machine;
+    private final ShardGuard guard;
+    private final ReplicaSettings settings;
+    private final ClientId clientId = ClientId.randomId();
+
+    ReplicatedLog(RaftServer.Division division, ShardMachine<R> machine, ShardGuard guard, ReplicaSettings settings) {
+        this.division = division;
+        this.machine = machine;
+        this.guard = guard;
+        this.settings = settings;
+    }
+
+    /** The term in which this replica leads, once it has applied all that earlier leaders committed. */
+    public OptionalLong leadingTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeaderReady() && machine.getLastAppliedTermIndex().getTerm() == term
+                ? OptionalLong.of(term)
+                : OptionalLong.empty();
+    }
+
+    /**
+     * Appends an entry that counts only if it commits in {@code term}. One thread's entries keep their order. The result
+     * comes on the applying thread, once a majority has the entry on disk. After a failure it may still commit.
+     */
+    public CompletableFuture<R> append(long term, byte[] entry) {
+        long callId = CallId.getAndIncrement();
+        CompletableFuture<R> result = machine.expect(callId);
+        var _ = submit(callId, RaftClientRequest.writeRequestType(), ShardMachine.entry(term, entry))
+                .whenComplete((_, _) -> machine.abandon(callId));
+        return result;
+    }
+
+    /** Completes when this replica has applied everything that was acknowledged anywhere before the call. */
+    public CompletableFuture<Void> awaitCurrent() {
+        if (guard.stage() != Gate.Stage.OPEN) {
+            return CompletableFuture.failedFuture(new IOException("this replica has not caught up"));
+        }
+        return submit(CallId.getAndIncrement(), RaftClientRequest.readRequestType(), Message.EMPTY)
+                .thenCompose(ReplicatedLog::succeeded)
+                .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** On the leader, asks a follower to take over. */
+    public void handOver(String successor) throws IOException {
+        check(division.getRaftServer()
+                .transferLeadership(new TransferLeadershipRequest(
+                        clientId,
+                        division.getId(),
+                        groupId(),
+                        CallId.getAndIncrement(),
+                        RaftPeerId.valueOf(successor),
+                        HAND_OVER_TIMEOUT.toMillis())));
+    }
+
+    /** On the leader, makes the voters those of the settings. Returns when new ones have caught up and it has committed. */
+    public void adoptConfiguredMembers() throws IOException {
+        check(division.getRaftServer()
+                .setConfiguration(new SetConfigurationRequest(
+                        clientId, division.getId(), groupId(), CallId.getAndIncrement(), Replica.peers(settings))));
+    }
+
+    /** Ends the wait for peers on an operator's word that this disk was not rolled back. */
+    public void vouch() throws IOException {
+        guard.vouch();
+    }
+
+    public String pollProgress() {
+        return guard.pollProgress();
+    }
+
+    public LogStatus status() {
+        DivisionInfo info = division.getInfo();
+        RaftPeerId leader = info.getLeaderId();
+        List<String> members = division.getRaftConf().getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .map(RaftPeerId::toString)
+                .sorted()
+                .toList();
+        return new LogStatus(
+                guard.stage(),
+                info.getCurrentTerm(),
+                leader == null ? null : leader.toString(),
+                division.getRaftLog().getLastCommittedIndex(),
+                info.getLastAppliedIndex(),
+                members);
+    }
+
+    private CompletableFuture<RaftClientReply> submit(long callId, RaftClientRequest.Type type, Message message) {
+        try {
+            // Called on the division, since the server would pass it through a pool of threads and lose the order.
+            return ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(RaftClientRequest.newBuilder()
+                            .setClientId(clientId)
+                            .setServerId(division.getId())
+                            .setGroupId(groupId())
+                            .setCallId(callId)
+                            .setType(type)
+                            .setMessage(message)
+                            .build());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private RaftGroupId groupId() {
+        return division.getMemberId().getGroupId();
+    }
+
+    private static CompletableFuture<Void> succeeded(RaftClientReply reply) {
+        return reply.isSuccess()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(reply.getException());
+    }
+
+    private static void check(RaftClientReply reply) throws IOException {
+        if (!reply.isSuccess()) {
+            throw new IOException(String.valueOf(reply.getException()), reply.getException());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.tamberlane.consensus;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * The deterministic state behind one shard's log. {@link #apply}, {@link #beginSnapshot} and {@link #restore} are never
+ * called at the same time. An exception from any of them stops the replica.
+ *
+ * @param <R> what applying an entry tells the leader that appended it
+ */
+public interface ReplicatedState<R> {
+    R apply(byte[] entry) throws IOException, InterruptedException;
+
+    /** Marks the present state, quickly. Entries go on being applied while another thread writes it. */
+    Snapshot beginSnapshot();
+
+    /** Replaces the state with a snapshot, which may be another replica's. */
+    void restore(InputStream snapshot) throws IOException;
+
+    /** Replaces the state with the one before the first entry. */
+    void reset() throws IOException;
+
+    /** False while data that a restored snapshot refers to is still being fetched. The replica won't lead until then. */
+    boolean isWhole();
+
+    /** The state as of {@link #beginSnapshot}. */
+    interface Snapshot {
+        void writeTo(OutputStream out) throws IOException;
+    }
+}

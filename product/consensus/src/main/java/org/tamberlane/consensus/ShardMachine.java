@@ -1,0 +1,224 @@
+package org.tamberlane.consensus;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.consensus.storage.ShardFolder;
+import org.tamberlane.consensus.storage.SnapshotFiles;
+
+/**
+ * Presents a {@link ReplicatedState} to Ratis. Entries are applied on Ratis's thread, and snapshots are written on
+ * another. An entry starts with the term that it was made for, and is void in any other.
+ */
+final class ShardMachine<R> extends BaseStateMachine {
+    /** What Ratis adds to each entry, roughly; counted so that an idle log is trimmed too. */
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    private final ReplicatedState<R> state;
+    private final ShardFolder folder;
+    private final SnapshotFiles snapshots;
+    private final long snapshotEveryBytes;
+    private final Consumer<Throwable> onFailure;
+    private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
+    private final Object publishing = new Object();
+    private long bytesSinceSnapshot;
+    private @Nullable Thread snapshotWriter;
+    private volatile boolean installing;
+
+    ShardMachine(ReplicatedState<R> state, ShardFolder folder, long snapshotEveryBytes, Consumer<Throwable> onFailure) {
+        this.state = state;
+        this.folder = folder;
+        this.snapshots = new SnapshotFiles(folder);
+        this.snapshotEveryBytes = snapshotEveryBytes;
+        this.onFailure = onFailure;
+    }
+
+    static Message entry(long term, byte[] payload) {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + payload.length);
+        return Message.valueOf(
+                UnsafeByteOperations.unsafeWrap(bytes.putLong(term).put(payload).array()));
+    }
+
+    CompletableFuture<R> expect(long callId) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        resultsByCallId.put(callId, result);
+        return result;
+    }
+
+    /** Fails the call, unless its entry was applied. */
+    void abandon(long callId) {
+        CompletableFuture<R> result = resultsByCallId.remove(callId);
+        if (result != null) {
+            result.completeExceptionally(new IOException("this replica no longer leads; the entry may yet commit"));
+        }
+    }
+
+    boolean isWhole() {
+        return !installing && state.isWhole();
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        snapshots.init(storage);
+        folder.syncNames();
+        load();
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString bytes = entry.getStateMachineLogEntry().getLogData();
+        try {
+            if (bytes.asReadOnlyByteBuffer().getLong() == entry.getTerm()) {
+                R result = state.apply(bytes.substring(Long.BYTES).toByteArray());
+                answer(transaction.getClientRequest(), result);
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            onFailure.accept(e);
+            throw new IllegalStateException("Could not apply entry " + entry.getIndex(), e);
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        maybeSnapshot(bytes.size() + ENTRY_OVERHEAD_BYTES);
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Ratis calls this between receiving a snapshot and moving it into place, and syncs none of it. */
+    @Override
+    public void pause() {
+        synchronized (publishing) {
+            installing = true;
+        }
+        try {
+            if (Files.exists(folder.incoming())) {
+                Durable.syncTree(folder.incoming());
+            }
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        awaitSnapshotWriter();
+        load();
+        installing = false;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return installing ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        onFailure.accept(cause);
+    }
+
+    @Override
+    public void notifyServerShutdown(RoleInfoProto role, boolean allServer) {
+        onFailure.accept(new IOException("Raft stopped, because of an error or because this node is not a member"));
+    }
+
+    @Override
+    public void close() throws IOException {
+        awaitSnapshotWriter();
+    }
+
+    private void answer(@Nullable RaftClientRequest request, R result) throws IOException {
+        CompletableFuture<R> waiting = request == null ? null : resultsByCallId.remove(request.getCallId());
+        if (waiting != null) {
+            folder.syncLogNames();
+            waiting.complete(result);
+        }
+    }
+
+    private void load() throws IOException {
+        SingleFileSnapshotInfo latest = installing ? snapshots.loadLatestSnapshot() : snapshots.getLatestSnapshot();
+        bytesSinceSnapshot = 0;
+        if (latest == null) {
+            state.reset();
+            return;
+        }
+        try (InputStream in = snapshots.open(latest)) {
+            state.restore(in);
+        } catch (RuntimeException e) {
+            throw new IOException("Can't read " + latest.getFile().getPath() + ": " + e.getMessage(), e);
+        }
+        setLastAppliedTermIndex(latest.getTermIndex());
+    }
+
+    private void maybeSnapshot(int appliedBytes) {
+        bytesSinceSnapshot += appliedBytes;
+        if (bytesSinceSnapshot >= snapshotEveryBytes && (snapshotWriter == null || !snapshotWriter.isAlive())) {
+            bytesSinceSnapshot = 0;
+            TermIndex through = getLastAppliedTermIndex();
+            ReplicatedState.Snapshot snapshot = state.beginSnapshot();
+            snapshotWriter = Thread.ofPlatform().name("snapshot").daemon().start(() -> save(snapshot, through));
+        }
+    }
+
+    private void save(ReplicatedState.Snapshot snapshot, TermIndex through) {
+        try {
+            MD5Hash checksum = snapshots.write(snapshot);
+            SingleFileSnapshotInfo previous = snapshots.getLatestSnapshot();
+            synchronized (publishing) {
+                if (installing) {
+                    return;
+                }
+                snapshots.publish(through, checksum);
+            }
+            // The log since the previous snapshot stays, so that a follower just behind needs no snapshot.
+            if (previous != null) {
+                var _ = getServer()
+                        .join()
+                        .getDivision(getGroupId())
+                        .getRaftLog()
+                        .purge(previous.getIndex());
+            }
+        } catch (IOException | RuntimeException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    private void awaitSnapshotWriter() throws IOException {
+        try {
+            if (snapshotWriter != null) {
+                snapshotWriter.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted while a snapshot was being written", e);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package org.tamberlane.consensus.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/**
+ * Where one shard's log, votes and snapshots lie. Its witness mark says that the log is this member's own, and not the
+ * emptiness of a replaced disk. Only founding and catching up set the mark, and only marked peers count in a poll.
+ */
+public final class ShardFolder {
+    private static final long GROUP_ID_PREFIX = 0x74616d6265726c61L;
+
+    private final Path parent;
+    private final RaftGroupId groupId;
+    private final Path root;
+    private final FolderSync log;
+
+    public ShardFolder(Path parent, int shard) {
+        this.parent = parent;
+        this.groupId = RaftGroupId.valueOf(new UUID(GROUP_ID_PREFIX, shard));
+        this.root = parent.resolve(groupId.getUuid().toString());
+        this.log = new FolderSync(root.resolve("current"));
+    }
+
+    public RaftGroupId groupId() {
+        return groupId;
+    }
+
+    public Path snapshots() {
+        return root.resolve("sm");
+    }
+
+    /** Where Ratis gathers a snapshot that it receives. */
+    public Path incoming() {
+        return root.resolve("tmp");
+    }
+
+    public Path unfinishedSnapshot() {
+        return root.resolve("snapshot.unfinished");
+    }
+
+    public boolean isWitness() {
+        return Files.exists(witnessMark());
+    }
+
+    public void markWitness() throws IOException {
+        Files.createDirectories(root);
+        Files.write(witnessMark(), new byte[0]);
+        Durable.sync(witnessMark());
+        syncNames();
+    }
+
+    /** Makes new log segments and the last vote durable. */
+    public void syncLogNames() throws IOException {
+        log.syncIfChanged();
+    }
+
+    public void syncNames() throws IOException {
+        Durable.sync(root);
+        Durable.sync(parent);
+    }
+
+    /** Keeps damaged files for the operator, and leaves the shard as on an empty disk. */
+    public Path setAside() throws IOException {
+        Path aside = Files.createTempDirectory(Files.createDirectories(parent.resolveSibling("damaged")), "log-");
+        Files.move(root, aside.resolve(root.getFileName()));
+        Durable.sync(parent);
+        return aside;
+    }
+
+    private Path witnessMark() {
+        return root.resolve("witness");
+    }
+}

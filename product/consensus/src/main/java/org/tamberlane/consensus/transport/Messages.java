@@ -1,0 +1,90 @@
+package org.tamberlane.consensus.transport;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.tamberlane.consensus.gate.Position;
+import org.tamberlane.consensus.gate.Testimony;
+
+/**
+ * The gate's messages, in Ratis's own envelopes so that they need no transport of their own. A probe is a pre-vote for
+ * an impossible term, with the fence in place of the last entry's term. Its answer reuses {@code success} for "I am a
+ * witness" and {@code shouldShutdown} for "I lead". Ratis sees neither.
+ */
+final class Messages {
+    /** Doubles as the version of the probe: another form would take another negative term. */
+    private static final long PROBE_TERM = -1;
+
+    private Messages() {}
+
+    static RequestVoteRequestProto probe(RaftPeerId from, RaftPeerId to, RaftGroupId group, long fenceTerm) {
+        return RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(from.toByteString())
+                        .setReplyId(to.toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group.toByteString())))
+                .setPreVote(true)
+                .setCandidateTerm(PROBE_TERM)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(fenceTerm))
+                .build();
+    }
+
+    static boolean isProbe(RequestVoteRequestProto request) {
+        return request.getCandidateTerm() == PROBE_TERM;
+    }
+
+    static long fenceTerm(RequestVoteRequestProto probe) {
+        return probe.getCandidateLastEntry().getTerm();
+    }
+
+    static RequestVoteReplyProto answer(RequestVoteRequestProto probe, Testimony testimony) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(replyTo(probe.getServerRequest()).setSuccess(true))
+                .setTerm(testimony.term())
+                .setLastEntry(TermIndexProto.newBuilder()
+                        .setTerm(testimony.last().term())
+                        .setIndex(testimony.last().index()))
+                .setShouldShutdown(testimony.leads())
+                .build();
+    }
+
+    static Testimony testimony(RequestVoteReplyProto answer) {
+        return new Testimony(answer.getTerm(), position(answer.getLastEntry()), answer.getShouldShutdown());
+    }
+
+    static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(replyTo(request.getServerRequest()))
+                .setTerm(term)
+                .build();
+    }
+
+    static AppendEntriesReplyProto notLeader(AppendEntriesRequestProto request, long term) {
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(replyTo(request.getServerRequest()))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .setMatchIndex(Position.EMPTY.index())
+                .setIsHearbeat(request.getEntriesCount() == 0)
+                .build();
+    }
+
+    static Position position(TermIndexProto entry) {
+        return entry.getTerm() == 0 ? Position.EMPTY : new Position(entry.getTerm(), entry.getIndex());
+    }
+
+    private static RaftRpcReplyProto.Builder replyTo(RaftRpcRequestProto request) {
+        return RaftRpcReplyProto.newBuilder()
+                .setRequestorId(request.getRequestorId())
+                .setReplyId(request.getReplyId())
+                .setRaftGroupId(request.getRaftGroupId())
+                .setCallId(request.getCallId());
+    }
+}

@@ -1,0 +1,94 @@
+package org.tamberlane.consensus.transport;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.gate.Gate;
+
+/**
+ * Asks one peer for its testimony, on a thread of its own. It goes on after the gates open: an election must find the
+ * connection made, and gRPC alone would wait up to two minutes to redial a peer that had been away.
+ */
+public final class Prober implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+    private static final Duration WHILE_POLLING = Duration.ofMillis(150);
+    private static final Duration AFTERWARDS = Duration.ofMillis(500);
+    private static final int TIMEOUTS_BEFORE_REDIAL = 2;
+
+    private final RaftPeerId self;
+    private final RaftPeerId peer;
+    private final Collection<ShardGuard> guards;
+    private final GrpcServicesImpl grpc;
+    private final Thread thread;
+    private int timeouts;
+    private volatile boolean reachable;
+    private volatile boolean closed;
+
+    Prober(String self, String peer, Collection<ShardGuard> guards, GrpcServicesImpl grpc) {
+        this.self = RaftPeerId.valueOf(self);
+        this.peer = RaftPeerId.valueOf(peer);
+        this.guards = guards;
+        this.grpc = grpc;
+        this.thread = Thread.ofPlatform().name("probe-" + peer).daemon().start(this::run);
+    }
+
+    public boolean isReachable() {
+        return reachable;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                probeShards();
+                boolean polling = guards.stream().anyMatch(guard -> guard.stage() == Gate.Stage.POLLING);
+                Thread.sleep(polling ? WHILE_POLLING : AFTERWARDS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void probeShards() {
+        try {
+            for (ShardGuard guard : guards) {
+                probe(guard);
+            }
+            timeouts = 0;
+            reachable = true;
+        } catch (IOException | StatusRuntimeException e) {
+            if (reachable && !closed) {
+                LOG.warn("Replica {} does not answer: {}", peer, e.getMessage());
+            }
+            reachable = false;
+            boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
+            if (!closed && (!timedOut || ++timeouts >= TIMEOUTS_BEFORE_REDIAL)) {
+                timeouts = 0;
+                grpc.getProxies().resetProxy(peer);
+            }
+        }
+    }
+
+    private void probe(ShardGuard guard) throws IOException {
+        long fenceTerm = guard.stage() == Gate.Stage.POLLING ? guard.poll().fenceTerm() : 0;
+        long askedNanos = System.nanoTime();
+        RequestVoteReplyProto answer =
+                grpc.requestVote(Messages.probe(self, peer, guard.folder().groupId(), fenceTerm));
+        if (answer.getServerReply().getSuccess()) {
+            guard.poll().hear(peer.toString(), askedNanos, fenceTerm, Messages.testimony(answer));
+        }
+        guard.advance();
+    }
+}

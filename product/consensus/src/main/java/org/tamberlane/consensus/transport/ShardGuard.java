@@ -1,0 +1,211 @@
+package org.tamberlane.consensus.transport;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.gate.Floor;
+import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.gate.Poll;
+import org.tamberlane.consensus.gate.Position;
+import org.tamberlane.consensus.gate.Testimony;
+import org.tamberlane.consensus.storage.ShardFolder;
+
+/** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
+public final class ShardGuard {
+    private final RaftServer.Division division;
+    private final ShardFolder folder;
+    private final BooleanSupplier stateIsWhole;
+    private final Gate gate = new Gate();
+    private final Poll poll;
+    /** Appends share it; a fence takes it alone, so that no append slips between the fence and the testimony. */
+    private final ReadWriteLock appending = new ReentrantReadWriteLock();
+
+    private volatile boolean witness;
+    private long campaignTerm;
+    private long campaignStartNanos;
+
+    public ShardGuard(RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole)
+            throws IOException {
+        this.division = division;
+        this.folder = folder;
+        this.stateIsWhole = stateIsWhole;
+        this.poll = new Poll(members, System.nanoTime());
+        this.witness = folder.isWitness();
+        if (members == 1 && !witness) {
+            throw new IOException("The only replica has no log: found a cluster, or restore a backup");
+        }
+        advance();
+    }
+
+    public Gate.Stage stage() {
+        Gate.Stage stage = gate.stage();
+        return stage == Gate.Stage.OPEN && !stateIsWhole.getAsBoolean() ? Gate.Stage.CATCHING_UP : stage;
+    }
+
+    /** Takes an operator's word that this disk was not rolled back. An empty disk can't be vouched for. */
+    public void vouch() throws IOException {
+        if (!witness) {
+            throw new IOException("This node has no log of its own to vouch for");
+        }
+        gate.learn(Floor.NONE);
+        advance();
+    }
+
+    public String pollProgress() {
+        return poll.progress();
+    }
+
+    ShardFolder folder() {
+        return folder;
+    }
+
+    Poll poll() {
+        return poll;
+    }
+
+    void advance() throws IOException {
+        if (witness && gate.stage() == Gate.Stage.OPEN) {
+            return;
+        }
+        poll.floor().ifPresent(gate::learn);
+        gate.advance(lastPosition());
+        if (!witness && stage() == Gate.Stage.OPEN) {
+            folder.markWitness();
+            witness = true;
+        }
+    }
+
+    RequestVoteReplyProto onVoteRequest(RequestVoteRequestProto request, RaftServer server) throws IOException {
+        if (Messages.isProbe(request)) {
+            return testify(request);
+        }
+        long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+        if (!gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
+            return Messages.refusal(request, gate.lowestLeaderTerm());
+        }
+        RequestVoteReplyProto reply = server.requestVote(request);
+        folder.syncLogNames();
+        return reply;
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> onAppend(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        requireFloor();
+        appending.readLock().lock();
+        try {
+            if (request.getLeaderTerm() < gate.lowestLeaderTerm()) {
+                return CompletableFuture.completedFuture(Messages.notLeader(request, gate.lowestLeaderTerm()));
+            }
+            return server.appendEntriesAsync(request).thenApply(this::durably);
+        } finally {
+            appending.readLock().unlock();
+        }
+    }
+
+    InstallSnapshotReplyProto onSnapshot(InstallSnapshotRequestProto request, RaftServer server) throws IOException {
+        requireFloor();
+        if (request.getLeaderTerm() < gate.lowestLeaderTerm()) {
+            throw new IOException("Term " + request.getLeaderTerm() + " is over");
+        }
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone()) {
+            folder.syncNames();
+            folder.syncLogNames();
+        }
+        return reply;
+    }
+
+    StartLeaderElectionReplyProto onHandOver(StartLeaderElectionRequestProto request, RaftServer server)
+            throws IOException {
+        if (stage() != Gate.Stage.OPEN) {
+            throw new IOException("This replica has not caught up");
+        }
+        return server.startLeaderElection(request);
+    }
+
+    RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerRpc peers) throws IOException {
+        RequestVoteReplyProto refusal = Messages.refusal(request, gate.lowestLeaderTerm());
+        long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+        // A candidate votes for itself, so it is held to the voter's rule too.
+        if (stage() != Gate.Stage.OPEN
+                || !gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
+            return refusal;
+        }
+        if (request.getPreVote()) {
+            return peers.requestVote(request);
+        }
+        long startNanos = campaignStart(electionTerm);
+        folder.syncLogNames();
+        RequestVoteReplyProto reply = peers.requestVote(request);
+        return System.nanoTime() - startNanos < Poll.VOTE_LIFETIME.toNanos() ? reply : refusal;
+    }
+
+    private synchronized long campaignStart(long term) {
+        if (term > campaignTerm) {
+            campaignTerm = term;
+            campaignStartNanos = System.nanoTime();
+        }
+        return term == campaignTerm ? campaignStartNanos : campaignStartNanos - Poll.VOTE_LIFETIME.toNanos();
+    }
+
+    private RequestVoteReplyProto testify(RequestVoteRequestProto probe) {
+        if (!witness) {
+            return Messages.refusal(probe, 0);
+        }
+        if (Messages.fenceTerm(probe) > gate.lowestLeaderTerm()) {
+            appending.writeLock().lock();
+            try {
+                gate.fence(Messages.fenceTerm(probe));
+            } finally {
+                appending.writeLock().unlock();
+            }
+        }
+        Position last = lastPosition();
+        long term = division.getInfo().getCurrentTerm();
+        boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
+        return Messages.answer(probe, new Testimony(term, last, leads));
+    }
+
+    private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply) {
+        try {
+            folder.syncLogNames();
+            advance();
+            return reply;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireFloor() throws IOException {
+        if (gate.stage() == Gate.Stage.POLLING) {
+            throw new IOException("This replica is still polling its peers");
+        }
+    }
+
+    private Position lastPosition() {
+        Position logged = position(division.getRaftLog().getLastEntryTermIndex());
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        Position saved = position(snapshot == null ? null : snapshot.getTermIndex());
+        return logged.reaches(saved) ? logged : saved;
+    }
+
+    private static Position position(@Nullable TermIndex entry) {
+        return entry == null ? Position.EMPTY : new Position(entry.getTerm(), entry.getIndex());
+    }
+}
