@@ -1,0 +1,21 @@
+package org.tamberlane.http;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param tls serves HTTPS if present
+ * @param threads event loops, apart from the one that accepts
+ * @param maxBodyBytes applies both before and after decompression
+ * @param idleTimeout closes a connection that has completed no request for this long
+ * @param kernelGuard whether the kernel enforces deadlines, where it can
+ */
+public record ListenerSettings(
+        InetSocketAddress address,
+        @Nullable SslContext tls,
+        int threads,
+        int maxBodyBytes,
+        Duration idleTimeout,
+        boolean kernelGuard) {}

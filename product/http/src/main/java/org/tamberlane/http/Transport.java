@@ -1,0 +1,39 @@
+package org.tamberlane.http;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.tamberlane.http.arrival.PollClock;
+
+/** Netty's epoll transport on Linux, and NIO elsewhere. */
+final class Transport {
+    /** One poll must have room to report every socket, or it would not prove the others empty. */
+    private static final int MAX_EVENTS = HttpListener.MAX_CONNECTIONS + 16;
+
+    private Transport() {}
+
+    /** Starts an event loop that keeps {@code clock} no more than {@code tick} behind while it is idle. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static EventLoop startLoop(String name, PollClock clock, Duration tick) {
+        IoHandlerFactory io = Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(MAX_EVENTS, () -> clock)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), () -> clock);
+        EventLoop loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), io).next();
+        loop.scheduleWithFixedDelay(() -> {}, 0, tick.toNanos(), TimeUnit.NANOSECONDS);
+        return loop;
+    }
+
+    static ServerChannel newServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+}

@@ -1,0 +1,31 @@
+package org.tamberlane.http.arrival;
+
+/**
+ * The earliest moment at which the bytes being read from one socket can have arrived. That is its loop's {@link
+ * PollClock}, except while the polls say nothing about this socket: it is new, was not being read, or was left with
+ * bytes in it.
+ */
+public final class SocketClock {
+    private final PollClock polls;
+    private long emptyAtNanos;
+    private long watchedSinceNanos;
+
+    public SocketClock(PollClock polls, long emptyAtNanos, long nowNanos) {
+        this.polls = polls;
+        this.emptyAtNanos = emptyAtNanos;
+        watchedSinceNanos = nowNanos;
+    }
+
+    public long earliestArrivalNanos() {
+        if (polls.emptyAtNanos() - watchedSinceNanos > 0) {
+            emptyAtNanos = polls.emptyAtNanos();
+        }
+        return emptyAtNanos;
+    }
+
+    /** Says that old bytes may remain in the socket: only a poll that starts after {@code nanos} can rule that out. */
+    public void distrustPollsUntil(long nanos) {
+        earliestArrivalNanos();
+        watchedSinceNanos = nanos;
+    }
+}

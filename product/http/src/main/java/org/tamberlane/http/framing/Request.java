@@ -1,0 +1,89 @@
+package org.tamberlane.http.framing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A complete request, viewed where it was read. It is valid only until its reader moves on. */
+public final class Request {
+    public enum Method {
+        GET,
+        POST,
+        OTHER
+    }
+
+    private final RequestHead head;
+    private final int maxBodyBytes;
+    private byte[] bytes = {};
+    private int start;
+    private int bodyStart;
+    private int bodyEnd;
+
+    Request(RequestHead head, int maxBodyBytes) {
+        this.head = head;
+        this.maxBodyBytes = maxBodyBytes;
+    }
+
+    void locate(byte[] bytes, int start, int bodyStart, int bodyEnd) {
+        this.bytes = bytes;
+        this.start = start;
+        this.bodyStart = bodyStart;
+        this.bodyEnd = bodyEnd;
+    }
+
+    public Method method() {
+        return head.method;
+    }
+
+    /** The path and query as sent, still percent-encoded. */
+    public String target() {
+        return new String(bytes, start + head.targetStart, head.targetEnd - head.targetStart, ISO_8859_1);
+    }
+
+    /** The first value of a header. */
+    public @Nullable String header(String lowerCaseName) {
+        int line = Ascii.indexOf(bytes, start + head.targetEnd, bodyStart, '\n') + 1;
+        while (line < bodyStart - 2) {
+            int end = Ascii.indexOf(bytes, line, bodyStart, '\r');
+            int colon = Ascii.indexOf(bytes, line, end, ':');
+            if (Ascii.equalsIgnoreCase(bytes, line, colon, lowerCaseName)) {
+                int from = Ascii.skipBlanks(bytes, colon + 1, end);
+                return new String(bytes, from, Ascii.trimBlanks(bytes, from, end) - from, ISO_8859_1);
+            }
+            line = end + 2;
+        }
+        return null;
+    }
+
+    /** The body, backed by an array. It is decompressed only here, so a request that is shed never pays for that. */
+    public ByteBuffer body() throws RefusedException {
+        if (head.unknownEncoding) {
+            throw new RefusedException(Refusal.UNKNOWN_CONTENT_ENCODING);
+        }
+        if (!head.gzipped) {
+            return ByteBuffer.wrap(bytes, bodyStart, bodyEnd - bodyStart);
+        }
+        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(bytes, bodyStart, bodyEnd - bodyStart))) {
+            byte[] plain = gzip.readNBytes(maxBodyBytes + 1);
+            if (plain.length > maxBodyBytes) {
+                throw new RefusedException(Refusal.BODY_TOO_LARGE);
+            }
+            return ByteBuffer.wrap(plain);
+        } catch (IOException e) {
+            throw new RefusedException(Refusal.CORRUPT_GZIP);
+        }
+    }
+
+    public boolean acceptsGzip() {
+        return head.acceptsGzip;
+    }
+
+    /** Whether the client wants the connection closed after the answer. */
+    public boolean closes() {
+        return head.closes;
+    }
+}

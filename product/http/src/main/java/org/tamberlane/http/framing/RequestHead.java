@@ -1,0 +1,114 @@
+package org.tamberlane.http.framing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.regex.Pattern;
+
+/**
+ * What a request's line and headers say about its framing. It is fed a line at a time, and its offsets count from the
+ * request's first byte, so the bytes may move between lines.
+ */
+final class RequestHead {
+    static final long NO_LENGTH = -1;
+
+    private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*");
+
+    Request.Method method = Request.Method.OTHER;
+    int targetStart;
+    int targetEnd;
+    long contentLength = NO_LENGTH;
+    boolean chunked;
+    boolean closes;
+    boolean expectsContinue;
+    boolean gzipped;
+    boolean unknownEncoding;
+    boolean acceptsGzip;
+    private boolean http10;
+
+    void readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
+        int methodEnd = Ascii.tokenEnd(bytes, start, end);
+        int space = Ascii.indexOf(bytes, methodEnd + 1, end, ' ');
+        require(methodEnd > start && bytes[methodEnd] == ' ' && space > methodEnd + 1);
+        require(Ascii.indexOf(bytes, methodEnd, space, '\t') < 0);
+        http10 = Ascii.equals(bytes, space + 1, end, "HTTP/1.0");
+        require(http10 || Ascii.equals(bytes, space + 1, end, "HTTP/1.1"));
+        if (Ascii.equals(bytes, start, methodEnd, "POST")) {
+            method = Request.Method.POST;
+        } else {
+            method = Ascii.equals(bytes, start, methodEnd, "GET") ? Request.Method.GET : Request.Method.OTHER;
+        }
+        targetStart = methodEnd + 1 - start;
+        targetEnd = space - start;
+        contentLength = NO_LENGTH;
+        closes = http10;
+        chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
+    }
+
+    void readHeader(byte[] bytes, int start, int end) throws RefusedException {
+        int colon = colonOf(bytes, start, end);
+        int from = Ascii.skipBlanks(bytes, colon + 1, end);
+        int to = Ascii.trimBlanks(bytes, from, end);
+        if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-length")) {
+            require(contentLength == NO_LENGTH && !chunked);
+            contentLength = length(bytes, from, to);
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "transfer-encoding")) {
+            require(contentLength == NO_LENGTH && !chunked && !http10);
+            if (!Ascii.equalsIgnoreCase(bytes, from, to, "chunked")) {
+                throw new RefusedException(Refusal.UNKNOWN_TRANSFER_ENCODING);
+            }
+            chunked = true;
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "connection")) {
+            closes |= lists(bytes, from, to, "close");
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "expect")) {
+            expectsContinue = !http10 && Ascii.equalsIgnoreCase(bytes, from, to, "100-continue");
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "accept-encoding")) {
+            acceptsGzip |= lists(bytes, from, to, "gzip");
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-encoding")) {
+            gzipped = Ascii.equalsIgnoreCase(bytes, from, to, "gzip")
+                    || Ascii.equalsIgnoreCase(bytes, from, to, "x-gzip");
+            unknownEncoding |= !gzipped && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
+        }
+    }
+
+    /** The index of the colon after a header's or trailer's name. */
+    static int colonOf(byte[] bytes, int start, int end) throws RefusedException {
+        int colon = Ascii.tokenEnd(bytes, start, end);
+        require(colon > start && bytes[colon] == ':');
+        return colon;
+    }
+
+    private static long length(byte[] bytes, int from, int to) throws RefusedException {
+        require(to > from);
+        long length = 0;
+        for (int i = from; i < to; i++) {
+            require(bytes[i] >= '0' && bytes[i] <= '9');
+            length = Math.min(length * 10 + (bytes[i] - '0'), Integer.MAX_VALUE);
+        }
+        return length;
+    }
+
+    /** Whether a comma-separated value has {@code item}, with a quality above zero if it has one. */
+    private static boolean lists(byte[] bytes, int from, int to, String item) {
+        while (from < to) {
+            int comma = Ascii.indexOf(bytes, from, to, ',');
+            int end = comma < 0 ? to : comma;
+            int nameStart = Ascii.skipBlanks(bytes, from, end);
+            int nameEnd = Ascii.tokenEnd(bytes, nameStart, end);
+            if (Ascii.equalsIgnoreCase(bytes, nameStart, nameEnd, item)) {
+                int rest = Ascii.skipBlanks(bytes, nameEnd, end);
+                return rest == end
+                        || !ZERO_QUALITY
+                                .matcher(new String(bytes, rest, end - rest, ISO_8859_1))
+                                .matches();
+            }
+            from = end + 1;
+        }
+        return false;
+    }
+
+    private static void require(boolean wellFormed) throws RefusedException {
+        if (!wellFormed) {
+            throw new RefusedException(Refusal.MALFORMED);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package org.tamberlane.http.framing;
+
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits one connection's bytes into HTTP/1.1 requests.
+ *
+ * <p>After {@link #feed}, call {@link #peek} and {@link #advance} for each request, then {@link #keepRest}. Requests
+ * are read in the array that was fed, and only leftover bytes are copied, so a connection between requests holds no
+ * buffer. After a refusal the stream can't be followed any further.
+ */
+public final class RequestReader {
+    public static final int MAX_HEAD_BYTES = 16 * 1024;
+
+    private static final byte[] NONE = {};
+
+    private enum Expecting {
+        REQUEST_LINE,
+        HEADER,
+        BODY,
+        CHUNK_SIZE,
+        CHUNK,
+        CHUNK_END,
+        TRAILER,
+        NOTHING
+    }
+
+    private final int maxBodyBytes;
+    private final BufferBudget budget;
+    private final RequestHead head = new RequestHead();
+    private final Request request;
+
+    private byte[] kept = NONE;
+    /** Either {@link #kept} or the array that was fed. */
+    private byte[] bytes = NONE;
+
+    private int start;
+    private int end;
+    private Expecting expecting = Expecting.REQUEST_LINE;
+
+    // These count from start. Chunks are moved together in place, so bodyEnd can trail cursor.
+    private int cursor;
+    private int bodyStart;
+    private int bodyEnd;
+    private int missingBytes;
+    private int trailerBytes;
+
+    public RequestReader(int maxBodyBytes, BufferBudget budget) {
+        this.maxBodyBytes = maxBodyBytes;
+        this.budget = budget;
+        request = new Request(head, maxBodyBytes);
+    }
+
+    /** Adds the first {@code length} bytes of {@code input}, which may be overwritten until {@link #keepRest}. */
+    public void feed(byte[] input, int length) throws RefusedException {
+        if (isEmpty()) {
+            bytes = input;
+            start = 0;
+            end = length;
+            return;
+        }
+        if (end + length > bytes.length) {
+            moveToOwnBuffer(end - start + Math.max(length, (end - start) / 2));
+        }
+        System.arraycopy(input, 0, bytes, end, length);
+        end += length;
+    }
+
+    /** The oldest request that has not been passed, or null if it is unfinished. */
+    public @Nullable Request peek() throws RefusedException {
+        while (expecting != Expecting.NOTHING) {
+            boolean inContent = expecting == Expecting.BODY || expecting == Expecting.CHUNK;
+            if (!(inContent ? readContent() : readLine())) {
+                return null;
+            }
+        }
+        request.locate(bytes, start, start + bodyStart, start + bodyEnd);
+        return request;
+    }
+
+    /** Whether bytes follow the request that {@link #peek} returned. */
+    public boolean hasMore() {
+        return start + cursor < end;
+    }
+
+    /** Passes the request that {@link #peek} returned. */
+    public void advance() {
+        start += cursor;
+        cursor = trailerBytes = 0;
+        expecting = Expecting.REQUEST_LINE;
+    }
+
+    /** True, once, for an unfinished request whose client waits for {@code 100 Continue}. */
+    public boolean takeExpectation() {
+        if (expecting == Expecting.REQUEST_LINE || expecting == Expecting.HEADER || !head.expectsContinue) {
+            return false;
+        }
+        head.expectsContinue = false;
+        return true;
+    }
+
+    /** Copies what has not been passed, so that the array that was fed can be used again. */
+    @SuppressWarnings("ReferenceEquality")
+    public void keepRest() throws RefusedException {
+        if (isEmpty()) {
+            discard();
+            return;
+        }
+        if (expecting.compareTo(Expecting.BODY) > 0 && cursor > bodyEnd && expecting != Expecting.NOTHING) {
+            System.arraycopy(bytes, start + cursor, bytes, start + bodyEnd, end - start - cursor);
+            end -= cursor - bodyEnd;
+            cursor = bodyEnd;
+        }
+        if (bytes != kept) {
+            moveToOwnBuffer(end - start);
+        }
+    }
+
+    /** Drops all bytes and gives their memory back. */
+    public void discard() {
+        budget.release(kept);
+        bytes = kept = NONE;
+        start = end = cursor = trailerBytes = 0;
+        expecting = Expecting.REQUEST_LINE;
+        request.locate(NONE, 0, 0, 0);
+    }
+
+    public boolean isEmpty() {
+        return start == end;
+    }
+
+    private void moveToOwnBuffer(int capacity) throws RefusedException {
+        byte[] own = budget.allocate(capacity);
+        System.arraycopy(bytes, start, own, 0, end - start);
+        budget.release(kept);
+        bytes = kept = own;
+        end -= start;
+        start = 0;
+    }
+
+    private boolean readContent() {
+        int taken = Math.min(missingBytes, end - start - cursor);
+        if (cursor != bodyEnd) {
+            System.arraycopy(bytes, start + cursor, bytes, start + bodyEnd, taken);
+        }
+        cursor += taken;
+        bodyEnd += taken;
+        missingBytes -= taken;
+        if (missingBytes > 0) {
+            return false;
+        }
+        expecting = expecting == Expecting.BODY ? Expecting.NOTHING : Expecting.CHUNK_END;
+        return true;
+    }
+
+    private boolean readLine() throws RefusedException {
+        int from = start + cursor;
+        int allowed = MAX_HEAD_BYTES - (expecting.compareTo(Expecting.BODY) < 0 ? cursor : trailerBytes);
+        int to = Ascii.lineEnd(bytes, from, Math.min(end, from + allowed));
+        if (to < 0) {
+            if (end - from >= allowed) {
+                throw new RefusedException(Refusal.HEAD_TOO_LARGE);
+            }
+            return false;
+        }
+        cursor = to + 2 - start;
+        expecting = switch (expecting) {
+            case REQUEST_LINE -> readRequestLine(from, to);
+            case HEADER -> readHeader(from, to);
+            case CHUNK_SIZE -> readChunkSize(from, to);
+            case CHUNK_END -> readChunkEnd(from, to);
+            case TRAILER -> readTrailer(from, to);
+            case BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
+        };
+        return true;
+    }
+
+    private Expecting readRequestLine(int from, int to) throws RefusedException {
+        if (from == to) { // Some clients end a body with a line break that its length leaves out.
+            advance();
+            return Expecting.REQUEST_LINE;
+        }
+        head.readRequestLine(bytes, from, to);
+        return Expecting.HEADER;
+    }
+
+    private Expecting readHeader(int from, int to) throws RefusedException {
+        if (from < to) {
+            head.readHeader(bytes, from, to);
+            return Expecting.HEADER;
+        }
+        bodyStart = bodyEnd = cursor;
+        if (head.chunked) {
+            return Expecting.CHUNK_SIZE;
+        }
+        expectContent(Math.max(0, head.contentLength));
+        return Expecting.BODY;
+    }
+
+    private Expecting readChunkSize(int from, int to) throws RefusedException {
+        long size = 0;
+        int i = from;
+        for (; i < to && HexFormat.isHexDigit(bytes[i]); i++) {
+            size = Math.min(size * 16 + HexFormat.fromHexDigit(bytes[i]), Integer.MAX_VALUE);
+        }
+        int rest = Ascii.skipBlanks(bytes, i, to);
+        if (i == from || (rest < to && bytes[rest] != ';')) {
+            throw new RefusedException(Refusal.MALFORMED);
+        }
+        expectContent(size);
+        return size == 0 ? Expecting.TRAILER : Expecting.CHUNK;
+    }
+
+    private static Expecting readChunkEnd(int from, int to) throws RefusedException {
+        if (from < to) {
+            throw new RefusedException(Refusal.MALFORMED);
+        }
+        return Expecting.CHUNK_SIZE;
+    }
+
+    private Expecting readTrailer(int from, int to) throws RefusedException {
+        if (from == to) {
+            return Expecting.NOTHING;
+        }
+        RequestHead.colonOf(bytes, from, to);
+        trailerBytes += to + 2 - from;
+        return Expecting.TRAILER;
+    }
+
+    private void expectContent(long length) throws RefusedException {
+        if (bodyEnd - bodyStart + length > maxBodyBytes) {
+            throw new RefusedException(Refusal.BODY_TOO_LARGE);
+        }
+        missingBytes = (int) length;
+    }
+}

@@ -1,0 +1,257 @@
+package org.tamberlane.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.http.RawClient.post;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.pkitesting.CertificateBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.http.RawClient.Response;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.Request;
+
+@ParameterizedClass(name = "https {0}, kernel guard {1}")
+@CsvSource({"false, true", "false, false", "true, true", "true, false"})
+@Timeout(60)
+class HttpListenerTest {
+    private static final int MAX_BODY_BYTES = 8 << 20;
+    private static final int SHORT_DEADLINE_MILLIS = 200;
+    private static final Answer GONE = Answer.error(410, "gone");
+
+    @Parameter(0)
+    boolean https;
+
+    @Parameter(1)
+    boolean kernelGuard;
+
+    private final BlockingQueue<Consumer<Answer>> deferred = new LinkedBlockingQueue<>();
+    private final Semaphore frozen = new Semaphore(0);
+    private final Semaphore thaw = new Semaphore(0);
+    private final List<RawClient> clients = new ArrayList<>();
+    private HttpListener listener;
+
+    @BeforeEach
+    void start() throws Exception {
+        listener = start(Duration.ofMinutes(1));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (RawClient client : clients) {
+            client.close();
+        }
+        listener.close();
+    }
+
+    /** {@code /echo/N} returns the body if it can within N ms of the request's arrival. */
+    private void handle(Request request, Responder responder) throws RefusedException {
+        if (request.target().equals("/defer")) {
+            deferred.add(responder.defer());
+        } else if (request.target().equals("/freeze")) {
+            frozen.release();
+            thaw.acquireUninterruptibly();
+            responder.send(Answer.NO_CONTENT);
+        } else if (!responder.postponeIfBehind()) {
+            long allowed = TimeUnit.MILLISECONDS.toNanos(
+                    Long.parseLong(request.target().substring("/echo/".length())));
+            if (!responder.sendBefore(responder.arrivalNanos() + allowed, request.body())) {
+                responder.send(Answer.NO_CONTENT);
+            }
+        }
+    }
+
+    @Test
+    void keepsPipelinedAnswersInOrderAroundDeferredOnes() throws Exception {
+        RawClient client = connect().send(echo("a") + post("/defer", "", "").repeat(2) + echo("b") + echo("c"));
+        assertThat(client.read().body()).isEqualTo("a");
+        Consumer<Answer> first = deferred.take();
+        deferred.take().accept(Answer.NO_CONTENT);
+        first.accept(GONE);
+
+        assertThat(client.read().status()).isEqualTo(410);
+        assertThat(client.read().status()).isEqualTo(204);
+        assertThat(client.read().body()).isEqualTo("b");
+        assertThat(client.read().body()).isEqualTo("c");
+        assertThat(client.send(echo("d")).read().body()).isEqualTo("d");
+    }
+
+    @Test
+    void answersAClientThatHasClosedItsSide() throws Exception {
+        RawClient client = connect().send(post("/defer", "", ""));
+        Consumer<Answer> answer = deferred.take();
+        client.socket.shutdownOutput();
+        answer.accept(Answer.NO_CONTENT);
+        assertThat(client.read().status()).isEqualTo(204);
+    }
+
+    @Test
+    void invitesTheBodyOfAClientThatExpectsIt() throws Exception {
+        RawClient client = connect()
+                .send("POST /echo/60000 HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
+        assertThat(client.read().status()).isEqualTo(100);
+        assertThat(client.send("2\r\nab\r\n").send("1\r\nc\r\n0\r\n\r\n").read().body())
+                .isEqualTo("abc");
+    }
+
+    @Test
+    void takesAndGivesGzip() throws Exception {
+        String text = "some text ".repeat(5000);
+        RawClient client = connect();
+        Response response = client.send(post(
+                        "/echo/60000", "Content-Encoding: gzip\r\nAccept-Encoding: br, GZIP;q=0.5\r\n", gzip(text)))
+                .read();
+        assertThat(response.head()).contains("Content-Encoding: gzip");
+        assertThat(new GZIPInputStream(new ByteArrayInputStream(response.body().getBytes(ISO_8859_1))))
+                .hasContent(text);
+        assertThat(client.send(post("/echo/60000", "Accept-Encoding: gzip;q=0\r\n", "x"))
+                        .read()
+                        .body())
+                .isEqualTo("x");
+    }
+
+    @Test
+    void refusesABadEncodingAndKeepsTheConnection() throws Exception {
+        RawClient client = connect()
+                .send(post("/echo/60000", "Content-Encoding: gzip\r\n", gzip("0".repeat(MAX_BODY_BYTES + 1))))
+                .send(post("/echo/60000", "Content-Encoding: gzip\r\n", "plain"))
+                .send(post("/echo/60000", "Content-Encoding: br\r\n", "plain"));
+        assertThat(client.read().status()).isEqualTo(413);
+        assertThat(client.read().status()).isEqualTo(400);
+        assertThat(client.read().status()).isEqualTo(415);
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void refusesAnOversizedBodyInAWayThatASenderStillHears() throws Exception {
+        RawClient client = connect().send(echo("a".repeat(MAX_BODY_BYTES + 1)));
+        assertThat(client.read().status()).isEqualTo(413);
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void deliversAResponseLargerThanTheSocketTakesAtOnce() throws Exception {
+        String large = "0123456789".repeat(MAX_BODY_BYTES / 10);
+        RawClient client = connect();
+        assertThat(client.send(echo(large)).read().body().equals(large)).isTrue();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void requestsThatWaitedOutAPauseAreLateAndLaterOnesAreNot() throws Exception {
+        String hurried = post("/echo/" + SHORT_DEADLINE_MILLIS, "", "x".repeat(2000));
+        RawClient pipelining = connect();
+        RawClient idle = connect();
+        assertThat(pipelining.send(echo("a")).read().status()).isEqualTo(200);
+        assertThat(idle.send(echo("a")).read().status()).isEqualTo(200);
+
+        connect().send(post("/freeze", "", ""));
+        frozen.acquire();
+        pipelining.send(hurried.repeat(40));
+        // A TLS client can't send a request before the server has answered its handshake.
+        RawClient fresh = https ? null : connect().send(hurried);
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        thaw.release();
+
+        for (int i = 0; i < 40; i++) {
+            assertThat(pipelining.read().status()).isEqualTo(204);
+        }
+        if (fresh != null) {
+            assertThat(fresh.read().status()).isEqualTo(204);
+        }
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        assertThat(idle.send(hurried).read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSplitRequestIsAsOldAsItsFirstByte() throws Exception {
+        String hurried = post("/echo/" + SHORT_DEADLINE_MILLIS, "", "x");
+        RawClient client = connect().send(hurried.substring(0, 10));
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        assertThat(client.send(hurried.substring(10)).read().status()).isEqualTo(204);
+    }
+
+    @Test
+    void closesAfterTheAnswerWhenAskedOrDraining() throws Exception {
+        RawClient asking = connect().send(post("/echo/60000", "Connection: close\r\n", "a"));
+        assertThat(asking.read().head()).contains("Connection: close");
+        assertThat(asking.isClosedByServer()).isTrue();
+
+        RawClient other = connect();
+        assertThat(other.send(echo("a")).read().head()).doesNotContain("Connection: close");
+        listener.drain();
+        assertThat(other.send(echo("a")).read().head()).contains("Connection: close");
+        assertThat(other.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void closesAConnectionThatCompletesNoRequest() throws Exception {
+        listener.close();
+        listener = start(Duration.ofSeconds(1));
+        assertThat(connect().send("POST /ech").isClosedByServer()).isTrue();
+    }
+
+    private HttpListener start(Duration idleTimeout) throws Exception {
+        SslContext tls = https
+                ? SslContextBuilder.forServer(new CertificateBuilder()
+                                .subject("CN=localhost")
+                                .setIsCertificateAuthority(true)
+                                .buildSelfSigned()
+                                .toKeyManagerFactory())
+                        .build()
+                : null;
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return HttpListener.start(
+                new ListenerSettings(address, tls, 1, MAX_BODY_BYTES, idleTimeout, kernelGuard), loop -> this::handle);
+    }
+
+    private RawClient connect() throws Exception {
+        Socket socket =
+                new Socket(listener.address().getAddress(), listener.address().getPort());
+        if (https) {
+            SSLContext tls = SSLContext.getInstance("TLS");
+            tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+            socket = tls.getSocketFactory().createSocket(socket, "localhost", socket.getPort(), true);
+        }
+        clients.add(new RawClient(socket));
+        return clients.getLast();
+    }
+
+    private static String echo(String body) {
+        return post("/echo/60000", "", body);
+    }
+
+    private static String gzip(String text) throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(compressed)) {
+            out.write(text.getBytes(ISO_8859_1));
+        }
+        return compressed.toString(ISO_8859_1);
+    }
+}
