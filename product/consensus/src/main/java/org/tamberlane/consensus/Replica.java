@@ -1,5 +1,6 @@
 package org.tamberlane.consensus;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One process's replicas of every shard: a Ratis server with a Raft group for each. */
-public final class Replica<R> implements AutoCloseable {
+public final class Replica<R> implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     private final ReplicaSettings settings;

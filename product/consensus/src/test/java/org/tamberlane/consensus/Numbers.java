@@ -1,0 +1,61 @@
+package org.tamberlane.consensus;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A replicated list of numbers. An entry is one number, padded. */
+final class Numbers implements ReplicatedState<Integer> {
+    private final List<Integer> numbers = new ArrayList<>();
+    private int restores;
+
+    synchronized List<Integer> all() {
+        return List.copyOf(numbers);
+    }
+
+    synchronized int restores() {
+        return restores;
+    }
+
+    @Override
+    public synchronized Integer apply(byte[] entry) {
+        numbers.add(ByteBuffer.wrap(entry).getInt());
+        return numbers.size();
+    }
+
+    @Override
+    public Snapshot beginSnapshot() {
+        List<Integer> copy = all();
+        return out -> {
+            DataOutputStream data = new DataOutputStream(out);
+            data.writeInt(copy.size());
+            for (int number : copy) {
+                data.writeInt(number);
+            }
+        };
+    }
+
+    @Override
+    public synchronized void restore(InputStream snapshot) throws IOException {
+        reset();
+        restores++;
+        DataInputStream data = new DataInputStream(snapshot);
+        for (int left = data.readInt(); left > 0; left--) {
+            numbers.add(data.readInt());
+        }
+    }
+
+    @Override
+    public synchronized void reset() {
+        numbers.clear();
+    }
+
+    @Override
+    public boolean isWhole() {
+        return true;
+    }
+}

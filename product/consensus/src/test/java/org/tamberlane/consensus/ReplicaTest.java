@@ -1,0 +1,206 @@
+package org.tamberlane.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.tamberlane.consensus.TestCluster.ALL;
+import static org.tamberlane.consensus.TestCluster.PATIENCE;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tamberlane.consensus.gate.Gate;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicaTest {
+    /** Longer than a poll and several elections. */
+    private static final Duration A_WHILE = Duration.ofSeconds(5);
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws Exception {
+        cluster = new TestCluster(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void emptyDisksNeverFoundACluster() throws Exception {
+        cluster.start(ALL);
+
+        assertNoLeaderForAWhile();
+        assertThatThrownBy(() -> cluster.log("a").vouch()).hasMessageContaining("no log of its own");
+    }
+
+    @Test
+    void aRolledBackDiskCannotElectALeaderThatLacksAcknowledgedEntries() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop("c", "d", "e");
+        AutoCloseable rollBack = cluster.copyDisk("c");
+        cluster.start("c", "d");
+        cluster.assertNothingLost();
+        cluster.stop("d");
+        cluster.commit(100, 4);
+        cluster.stop("a", "b", "c");
+        rollBack.close();
+
+        cluster.start("c", "d", "e");
+        assertNoLeaderForAWhile();
+        assertThat(cluster.log("c").awaitCurrent()).isCompletedExceptionally();
+
+        cluster.start("a");
+        assertThat(cluster.leader()).isEqualTo("a");
+        cluster.assertNothingLost();
+    }
+
+    @Test
+    void oldEmptyAndDamagedDisksCatchUpUnderTheSameLeader() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        String follower = cluster.followers()[0];
+        AutoCloseable rollBack = cluster.copyDisk(follower);
+        cluster.commit(100, 4);
+        cluster.assertNothingLost();
+
+        cluster.stop(follower);
+        rollBack.close();
+        cluster.start(follower);
+        cluster.assertNothingLost();
+
+        cluster.stop(follower);
+        cluster.wipe(follower);
+        cluster.start(follower);
+        cluster.assertNothingLost();
+
+        cluster.stop(follower);
+        for (Path segment : files(follower, "log_.*")) {
+            damage(segment, 100);
+        }
+        cluster.start(follower);
+        cluster.assertNothingLost();
+    }
+
+    @Test
+    void aDamagedSnapshotIsSetAsideAndReplacedByTheLeaders() throws Exception {
+        cluster.snapshotEveryBytes = 4 << 20;
+        cluster.found().start(ALL);
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(500, 10_000);
+            return files(cluster.leader(), "log_(inprogress_0|0-.*)").isEmpty();
+        });
+        cluster.assertNothingLost();
+        String follower = cluster.followers()[0];
+        cluster.stop(follower);
+        for (Path snapshot : files(follower, "snapshot\\.\\d+_\\d+")) {
+            damage(snapshot, 20);
+        }
+
+        cluster.start(follower);
+        cluster.commit(10, 4);
+
+        cluster.assertNothingLost();
+        assertThat(cluster.disk(follower).resolveSibling("damaged")).isNotEmptyDirectory();
+        assertThat(cluster.state(follower).restores()).isPositive();
+        cluster.stop(ALL);
+        cluster.start(ALL);
+        cluster.assertNothingLost();
+    }
+
+    @Test
+    void withTwoReplicasDownARestartWaitsUntilAnOperatorVouchesForTheDisk() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop("d", "e");
+        cluster.commit(10, 4);
+        cluster.stop("c");
+        cluster.start("c");
+        await().during(A_WHILE)
+                .atMost(PATIENCE)
+                .until(() -> cluster.log("c").status().stage() == Gate.Stage.POLLING);
+
+        cluster.log("c").vouch();
+
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+    }
+
+    @Test
+    void aMemberIsReplacedAndLeadershipHandedToIt() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop("e");
+        cluster.members.remove("e");
+        cluster.addMember("f");
+        for (String name : List.of("a", "b", "c", "d")) {
+            cluster.stop(name);
+            cluster.start(name);
+        }
+        cluster.start("f");
+        cluster.commit(10, 4);
+
+        cluster.log(cluster.leader()).adoptConfiguredMembers();
+        cluster.assertNothingLost();
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> {
+            cluster.log(cluster.leader()).handOver("f");
+            return cluster.leader().equals("f");
+        });
+
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        assertThat(cluster.log("a").status().members()).containsExactly("a", "b", "c", "d", "f");
+    }
+
+    @Test
+    void anEntryMadeForAnotherTermIsVoid() throws Exception {
+        cluster.found().start(ALL);
+        ReplicatedLog<Integer> log = cluster.log(cluster.leader());
+
+        assertThat(log.append(log.status().term() - 1, new byte[] {9, 9, 9, 9}))
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .withCauseInstanceOf(IOException.class);
+
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+    }
+
+    private void assertNoLeaderForAWhile() {
+        await().during(A_WHILE)
+                .atMost(A_WHILE.multipliedBy(2))
+                .failFast(() -> cluster.leaderIfAny() != null)
+                .until(() -> cluster.leaderIfAny() == null);
+    }
+
+    private List<Path> files(String replica, String namePattern) throws IOException {
+        try (Stream<Path> paths = Files.walk(cluster.disk(replica))) {
+            return paths.filter(path -> path.getFileName().toString().matches(namePattern))
+                    .toList();
+        }
+    }
+
+    private static void damage(Path file, int position) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(position);
+            bytes.writeLong(0x5555555555555555L);
+        }
+    }
+}
