@@ -1,0 +1,103 @@
+package org.tamberlane.cli;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.tamberlane.command.Durations;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.command.UserError;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code tamberlane} command. It exits 1 for a failure and 2 for a command line that it cannot read. */
+@Command(
+        name = "tamberlane",
+        description = "A real-time ad bidder that bids only from leased budget. To see it work: tamberlane demo",
+        synopsisSubcommandLabel = "COMMAND",
+        versionProvider = Main.Version.class)
+public final class Main {
+    @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+    boolean version;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine(args).execute(args));
+    }
+
+    /** Builds only the subcommand that the arguments name, if they name one, since building each takes time. */
+    static CommandLine commandLine(String... args) {
+        List<ServiceLoader.Provider<Subcommand>> all = ServiceLoader.load(Subcommand.class).stream()
+                .sorted(Comparator.comparing(Main::nameOf))
+                .toList();
+        List<ServiceLoader.Provider<Subcommand>> named = all.stream()
+                .filter(provider -> args.length > 0 && nameOf(provider).equals(args[0]))
+                .toList();
+        CommandLine root = new CommandLine(new Main());
+        (named.isEmpty() ? all : named).forEach(provider -> root.addSubcommand(provider.get()));
+        addHelp(root);
+        return root.registerConverter(Duration.class, Main::duration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100)
+                .setParameterExceptionHandler(Main::reportUsage)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static String nameOf(ServiceLoader.Provider<Subcommand> provider) {
+        return provider.type().getAnnotation(Command.class).name();
+    }
+
+    private static void addHelp(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Shows this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(Main::addHelp);
+    }
+
+    private static Duration duration(String text) {
+        try {
+            return Durations.parse(text);
+        } catch (UserError e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static int reportUsage(ParameterException error, String[] args) {
+        CommandLine command = error.getCommandLine();
+        command.getErr().println("tamberlane: " + error.getMessage());
+        if (error.getMessage() != null && error.getMessage().startsWith("Missing required subcommand")) {
+            command.usage(command.getErr());
+        } else if (!UnmatchedArgumentException.printSuggestions(error, command.getErr())) {
+            command.getErr().println("See: " + command.getCommandSpec().qualifiedName() + " --help");
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        if (!(failure instanceof UserError)) {
+            throw failure;
+        }
+        command.getErr().println("tamberlane: " + failure.getMessage());
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    /** The version in the jar's manifest. */
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"tamberlane " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
