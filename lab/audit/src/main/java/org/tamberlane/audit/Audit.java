@@ -1,0 +1,83 @@
+package org.tamberlane.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.tamberlane.audit.admin.AdminApi;
+import org.tamberlane.audit.admin.Ledger;
+import org.tamberlane.audit.check.Judge;
+import org.tamberlane.audit.check.Report;
+import org.tamberlane.audit.record.RecordFolder;
+import org.tamberlane.audit.reference.Delivery;
+import org.tamberlane.audit.reference.Reference;
+import org.tamberlane.audit.summary.Detail;
+import org.tamberlane.audit.summary.Summary;
+import org.tamberlane.command.ClusterFile;
+
+/** Checks what exchanges saw, and the ledger's books, against each promise. */
+public record Audit(Duration winWindow, Duration lease) {
+
+    public static Audit of(ClusterFile cluster) {
+        return new Audit(Duration.ofSeconds(cluster.winWindowSeconds()), Duration.ofSeconds(cluster.leaseSeconds()));
+    }
+
+    /** Audits one record against a local cluster that is still up. */
+    public static Report run(ClusterFile cluster, Path record) throws IOException {
+        return of(cluster).judge(List.of(record), adminApi(cluster));
+    }
+
+    public static AdminApi adminApi(ClusterFile cluster) {
+        return new AdminApi(
+                cluster.nodes().stream()
+                        .map(ClusterFile.Node::adminUrl)
+                        .filter(Objects::nonNull)
+                        .map(URI::create)
+                        .toList(),
+                cluster.adminToken());
+    }
+
+    /**
+     * Each path is a record's folder or a stored summary. Delivery is measured only for a single folder, because a
+     * central counter must see every request in order.
+     */
+    public Report judge(List<Path> records, Ledger ledger) throws IOException {
+        if (records.size() > 1 || !Files.isDirectory(records.getFirst())) {
+            return Judge.judge(summarise(records, Detail.FINE), ledger, () -> Delivery.UNMEASURED);
+        }
+        RecordFolder record = RecordFolder.open(records.getFirst());
+        CompletableFuture<Delivery> delivery =
+                CompletableFuture.supplyAsync(() -> measure(record), Thread::startVirtualThread);
+        return Judge.judge(record.summarise(winWindow.toNanos(), lease.toNanos(), Detail.FINE), ledger, delivery::join);
+    }
+
+    public Summary summarise(List<Path> records, Detail detail) throws IOException {
+        List<Summary> parts = new ArrayList<>();
+        for (Path path : records) {
+            parts.add(
+                    Files.isRegularFile(path)
+                            ? Summary.read(path)
+                            : RecordFolder.open(path).summarise(winWindow.toNanos(), lease.toNanos(), detail));
+        }
+        int runs = parts.stream().mapToInt(part -> part.runs().size()).sum();
+        Summary merged = Summary.merge(parts);
+        if (merged.runs().size() < runs) {
+            throw new IOException("the same run is in two of " + records);
+        }
+        return merged;
+    }
+
+    private Delivery measure(RecordFolder record) {
+        try {
+            return Reference.measure(record, winWindow.toNanos());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

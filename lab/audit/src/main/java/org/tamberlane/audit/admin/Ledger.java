@@ -1,0 +1,13 @@
+package org.tamberlane.audit.admin;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The books that an audit compares with the exchange's record. */
+public interface Ledger {
+    List<Spend> spend(LocalDate from, LocalDate to) throws IOException;
+
+    void forEachWin(Consumer<WinLine> reader) throws IOException;
+}

@@ -1,0 +1,107 @@
+package org.tamberlane.audit.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.tamberlane.exchange.workload.Request;
+
+/**
+ * A campaign as its owner set it up, read from the admin API's JSON. It has the fields that the exchange's workloads
+ * exercise. Money is in nano-dollars, {@code bidCost} is the price of one impression, and a campaign with no total budget has the largest one.
+ */
+public record Terms(
+        String id,
+        boolean active,
+        boolean even,
+        long dailyBudget,
+        long totalBudget,
+        long bidCost,
+        ZoneId zone,
+        Set<String> countries,
+        Set<String> properties,
+        Set<String> blockedProperties,
+        Set<String> segments,
+        Map<String, Creative> creativesById) {
+
+    public record Creative(String domain, Set<String> sizes, Set<String> categories) {
+        public boolean fits(Request request, Request.Imp imp) {
+            return !Collections.disjoint(sizes, imp.sizes())
+                    && !request.blockedDomains().contains(domain)
+                    && Collections.disjoint(categories, request.blockedCategories());
+        }
+    }
+
+    public static Terms from(JsonNode json) {
+        JsonNode targeting = json.path("targeting");
+        Map<String, Creative> creatives = new HashMap<>();
+        for (JsonNode creative : json.path("creatives")) {
+            creatives.put(
+                    creative.path("id").asText(),
+                    new Creative(
+                            spelling(creative.path("domain").asText()),
+                            texts(creative.path("sizes"), UnaryOperator.identity()),
+                            texts(creative.path("categories"), UnaryOperator.identity())));
+        }
+        long totalBudget = json.hasNonNull("total_budget") ? Dollars.nanos(json.get("total_budget")) : Long.MAX_VALUE;
+        return new Terms(
+                json.required("id").asText(),
+                json.path("status").asText("active").equals("active"),
+                json.path("pacing").asText("even").equals("even"),
+                Dollars.nanos(json.required("daily_budget")),
+                totalBudget,
+                Math.ceilDiv(Dollars.nanos(json.required("bid_cpm")), 1000),
+                ZoneId.of(json.path("time_zone").asText("UTC")),
+                texts(targeting.path("countries"), country -> country.toUpperCase(Locale.ROOT)),
+                texts(targeting.path("properties"), Terms::spelling),
+                texts(targeting.path("blocked_properties"), Terms::spelling),
+                texts(targeting.path("segments"), UnaryOperator.identity()),
+                Map.copyOf(creatives));
+    }
+
+    /** A domain or bundle in the spelling by which it is compared. */
+    public static String spelling(String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        return lower.startsWith("www.") ? lower.substring(4) : lower;
+    }
+
+    /** Whether the targeting takes in the request, and the price meets the slot's floor. */
+    public boolean wants(Request request, Request.Imp imp) {
+        String property = spelling(request.property());
+        return bidCost >= imp.floorNanos()
+                && (countries.isEmpty() || countries.contains(request.country()))
+                && (properties.isEmpty() || properties.contains(property))
+                && !blockedProperties.contains(property)
+                && (segments.isEmpty() || !Collections.disjoint(segments, request.usableSegments()));
+    }
+
+    public boolean hasCreativeFor(Request request, Request.Imp imp) {
+        for (Creative creative : creativesById.values()) {
+            if (creative.fits(request, imp)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public LocalDate dayAt(long epochNanos) {
+        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(epochNanos), zone);
+    }
+
+    public long startOfDayNanos(LocalDate day) {
+        return day.atStartOfDay(zone).toEpochSecond() * 1_000_000_000L;
+    }
+
+    private static Set<String> texts(JsonNode list, UnaryOperator<String> respell) {
+        Set<String> texts = new HashSet<>();
+        list.forEach(item -> texts.add(respell.apply(item.asText())));
+        return Set.copyOf(texts);
+    }
+}

@@ -1,0 +1,32 @@
+package org.tamberlane.audit.check;
+
+import java.util.List;
+import org.tamberlane.audit.summary.Answers;
+
+/** Judges the timing and content of bids. */
+final class AnswerCheck {
+    private AnswerCheck() {}
+
+    static List<Finding> findings(Answers answers) {
+        long late = answers.unanswered + answers.lateNoBids + answers.lateBids.count;
+        return List.of(
+                Finding.of(
+                        Rule.NO_LATE_BID,
+                        answers.lateBids,
+                        answers.bids > answers.undecidedBids,
+                        "%,d late of %,d bids%s; %.2f%% of %,d answers late or missing"
+                                .formatted(
+                                        answers.lateBids.count,
+                                        answers.bids,
+                                        answers.undecidedBids == 0
+                                                ? ""
+                                                : " (" + answers.undecidedBids + " undecided: the exchange stalled)",
+                                        100.0 * late / Math.max(1, answers.requests),
+                                        answers.requests)),
+                Finding.of(
+                        Rule.BIDS_MATCH,
+                        answers.wrongBids,
+                        answers.bids > 0,
+                        "targeting, creative, floor and price of %,d bids".formatted(answers.bids)));
+    }
+}

@@ -1,0 +1,57 @@
+package org.tamberlane.audit.check;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.tamberlane.audit.check.Finding.Verdict;
+import org.tamberlane.audit.reference.Delivery;
+
+/** An audit's result: a finding for each {@link Rule}, in their order. A worst time is zero if nothing was timed. */
+public record Report(List<Finding> findings, Duration worstCut, Duration worstMoneyReturn, Delivery delivery) {
+    public boolean violated() {
+        return findings.stream().anyMatch(finding -> finding.verdict() == Verdict.VIOLATED);
+    }
+
+    public Finding finding(Rule rule) {
+        return findings.get(rule.ordinal());
+    }
+
+    public void print(PrintWriter out) {
+        for (Finding finding : findings) {
+            out.printf("%-26s %-14s %s%n", finding.rule().title, finding.verdict(), finding.figures());
+            finding.evidence().forEach(offence -> out.println("    " + offence));
+            if (finding.offences() > finding.evidence().size()) {
+                out.println(
+                        "    and " + (finding.offences() - finding.evidence().size()) + " more");
+            }
+        }
+        if (delivery.total().referenceBids() > 0) {
+            out.printf(
+                    "%n%-26s %12s %12s %14s %10s%n",
+                    "Against a central counter", "bids", "its bids", "spend", "delivered");
+            delivery.byClass().forEach((name, line) -> print(out, name, line));
+            print(out, "all", delivery.total());
+        }
+        out.flush();
+    }
+
+    @Override
+    public String toString() {
+        StringWriter text = new StringWriter();
+        print(new PrintWriter(text));
+        return text.toString();
+    }
+
+    private static void print(PrintWriter out, String name, Delivery.Line line) {
+        out.printf(
+                Locale.ROOT,
+                "%-26s %,12d %,12d %14s %10s%n",
+                name,
+                line.bids(),
+                line.referenceBids(),
+                String.format(Locale.ROOT, "$%,.2f", line.spend() / 1e9),
+                line.referenceSpend() == 0 ? "-" : String.format(Locale.ROOT, "%.1f%%", 100 * line.share()));
+    }
+}

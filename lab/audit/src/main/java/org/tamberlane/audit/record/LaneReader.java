@@ -1,0 +1,151 @@
+package org.tamberlane.audit.record;
+
+import static org.tamberlane.audit.summary.Times.SECOND;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.audit.admin.Terms;
+import org.tamberlane.audit.summary.Answers;
+import org.tamberlane.audit.summary.Detail;
+import org.tamberlane.audit.summary.Run;
+import org.tamberlane.audit.summary.Summariser;
+import org.tamberlane.audit.summary.Summary;
+import org.tamberlane.audit.summary.Timing;
+import org.tamberlane.exchange.record.Answer;
+import org.tamberlane.exchange.record.Bid;
+import org.tamberlane.exchange.record.Event;
+import org.tamberlane.exchange.record.EventReader;
+import org.tamberlane.exchange.record.Notice;
+import org.tamberlane.exchange.record.Part;
+import org.tamberlane.exchange.workload.Request;
+import org.tamberlane.exchange.workload.Workload;
+
+/** Reads one lane once: checks each answer, and joins each bid to its notices, holding it only while some are due. */
+final class LaneReader {
+    /** By this long after a win's acknowledgement, every other attempt at it has ended. */
+    private static final long LINGER = 30 * SECOND;
+
+    private final RecordFolder record;
+    private final Part part;
+    private final Workload workload;
+    private final Summariser summariser;
+    private final Answers answers = new Answers();
+    private final Map<String, OpenBid> openById = new HashMap<>();
+
+    LaneReader(RecordFolder record, Part part, Run run, Detail detail) {
+        this.record = record;
+        this.part = part;
+        workload = new Workload(part.workload());
+        summariser = new Summariser(run, record.events(), detail);
+    }
+
+    Summary summarise(int lane) {
+        long now = part.startMicros() * 1000;
+        long lastSweep = now;
+        try (EventReader events = record.recording().read(part, lane)) {
+            for (Event event = events.next(); event != null; event = events.next()) {
+                switch (event) {
+                    case Answer answer -> read(answer);
+                    case Notice notice -> read(notice);
+                }
+                now = event.endMicros() * 1000;
+                if (now - lastSweep > LINGER) {
+                    settleAcknowledgedBefore(lastSweep);
+                    lastSweep = now;
+                }
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure.getMessage(), failure);
+        }
+        openById.values().forEach(this::settle);
+        return summariser.finish(answers, now);
+    }
+
+    private void read(Answer answer) {
+        answers.requests++;
+        if (answer.status() < Event.UNREADABLE) {
+            answers.unanswered++;
+            return;
+        }
+        Request request = workload.request(answer.stream(), answer.number());
+        Timing timing = new Timing(
+                answer.sentMicros() * 1000,
+                answer.writtenMicros() * 1000,
+                answer.endMicros() * 1000,
+                request.tmaxMillis() * 1_000_000L);
+        if (answer.status() != 200 && answer.status() != 204) {
+            answers.wrongBids.add(() -> "a valid request got an unreadable answer or an error: " + answer);
+        } else if (answer.bids().isEmpty()) {
+            answers.addNoBid(timing);
+        }
+        for (Bid bid : answer.bids()) {
+            answers.addBid(bid.id(), timing);
+            Terms campaign = record.campaignsById().get(bid.campaign());
+            String flaw = flaw(bid, campaign, request);
+            if (!flaw.isEmpty()) {
+                answers.wrongBids.add(() -> flaw + ": " + bid + " on " + request);
+            }
+            if (campaign == null) {
+                continue;
+            }
+            OpenBid open = new OpenBid(bid, campaign, timing);
+            if (!bid.won() && !request.finalLosses()) {
+                settle(open);
+            } else if (openById.putIfAbsent(bid.id(), open) != null) {
+                answers.wrongBids.add(() -> "two bids have the id " + bid.id());
+            }
+        }
+    }
+
+    private void read(Notice notice) {
+        OpenBid open = openById.get(notice.bidId());
+        if (open == null) {
+            return;
+        }
+        open.add(notice);
+        if (!open.bid.won()) {
+            openById.remove(notice.bidId());
+            settle(open);
+        }
+    }
+
+    private void settleAcknowledgedBefore(long time) {
+        for (var bids = openById.values().iterator(); bids.hasNext(); ) {
+            OpenBid open = bids.next();
+            if (open.acknowledged < time) {
+                settle(open);
+                bids.remove();
+            }
+        }
+    }
+
+    private void settle(OpenBid open) {
+        summariser.add(open.settlement(), open.campaign);
+    }
+
+    private static String flaw(Bid bid, @Nullable Terms campaign, Request request) {
+        if (!bid.flaw().isEmpty()) {
+            return bid.flaw();
+        }
+        if (campaign == null || bid.impIndex() < 0) {
+            return "no such campaign or slot";
+        }
+        if (bid.priceNanos() != campaign.bidCost()) {
+            return "not the campaign's price";
+        }
+        Request.Imp imp = request.imps().get(bid.impIndex());
+        if (!campaign.wants(request, imp)) {
+            return "outside the campaign's targeting, or under the floor";
+        }
+        Terms.Creative creative = campaign.creativesById().get(bid.creative());
+        String size = bid.width() + "x" + bid.height();
+        boolean fits = creative != null
+                && creative.fits(request, imp)
+                && creative.sizes().contains(size)
+                && imp.sizes().contains(size);
+        return fits ? "" : "the creative is blocked or does not fit";
+    }
+}

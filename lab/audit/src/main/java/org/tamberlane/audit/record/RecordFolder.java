@@ -1,0 +1,84 @@
+package org.tamberlane.audit.record;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tamberlane.audit.admin.Spend;
+import org.tamberlane.audit.admin.Terms;
+import org.tamberlane.audit.summary.Detail;
+import org.tamberlane.audit.summary.Run;
+import org.tamberlane.audit.summary.Summary;
+import org.tamberlane.audit.witness.Events;
+import org.tamberlane.exchange.Json;
+import org.tamberlane.exchange.record.Part;
+import org.tamberlane.exchange.record.Recording;
+
+/** A record's folder: what the exchange saw, the campaigns and their spend at its start, and what witnesses saw. */
+public record RecordFolder(
+        Recording recording, Map<String, Terms> campaignsById, Map<String, Long> chargedByCampaign, Events events) {
+
+    public static RecordFolder open(Path folder) throws IOException {
+        Recording recording = Recording.open(folder);
+        Map<String, Terms> campaigns = new HashMap<>();
+        forEachLine(folder.resolve("campaigns.jsonl"), json -> {
+            Terms campaign = Terms.from(json);
+            campaigns.put(campaign.id(), campaign);
+        });
+        Map<String, Long> charged = new HashMap<>();
+        forEachLine(folder.resolve("spend.jsonl"), json -> {
+            Spend spend = Spend.from(json);
+            charged.put(spend.campaign(), spend.charged());
+        });
+        return new RecordFolder(recording, campaigns, charged, Events.read(folder));
+    }
+
+    public long start() {
+        return 1000
+                * recording.parts().stream().mapToLong(Part::startMicros).min().orElseThrow();
+    }
+
+    public long chargedAtStart(String campaign) {
+        return chargedByCampaign.getOrDefault(campaign, 0L);
+    }
+
+    /** Reads the lanes in parallel. */
+    public Summary summarise(long windowNanos, long leaseNanos, Detail detail) throws IOException {
+        record Lane(Part part, int number) {}
+        List<Lane> lanes = recording.parts().stream()
+                .flatMap(part -> IntStream.range(0, part.lanes()).mapToObj(number -> new Lane(part, number)))
+                .toList();
+        Detail perLane = new Detail(detail.stepsPerCampaign(), detail.plainWinsListed() / lanes.size());
+        try {
+            return Summary.merge(lanes.parallelStream()
+                    .map(lane -> {
+                        Part part = lane.part();
+                        Run run = new Run(part.requestIdPrefix(), part.startMicros() * 1000, windowNanos, leaseNanos);
+                        return new LaneReader(this, part, run, perLane).summarise(lane.number());
+                    })
+                    .toList());
+        } catch (UncheckedIOException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    private static void forEachLine(Path file, Consumer<JsonNode> reader) throws IOException {
+        if (!Files.exists(file)) {
+            throw new IOException(
+                    file + " is missing; `tamberlane exchange` writes it when it can reach the admin API");
+        }
+        try (MappingIterator<JsonNode> lines =
+                Json.MAPPER.readerFor(JsonNode.class).readValues(file.toFile())) {
+            while (lines.hasNextValue()) {
+                reader.accept(lines.nextValue());
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package org.tamberlane.audit.reference;
+
+import java.util.Map;
+
+/**
+ * What the cluster delivered beside what the {@link CentralCounter} would have, for each class of campaign.
+ *
+ * @param campaignsThatBid in the cluster
+ * @param budgetLimited how many of those the reference refused at least once for lack of money
+ * @param mostBids of any one campaign in the cluster
+ */
+public record Delivery(Map<String, Line> byClass, int campaignsThatBid, int budgetLimited, long mostBids) {
+    public static final Delivery UNMEASURED = new Delivery(Map.of(), 0, 0, 0);
+
+    /** Spend is in nano-dollars, by the exchange's books. */
+    public record Line(long bids, long spend, long referenceBids, long referenceSpend) {
+        public static final Line NONE = new Line(0, 0, 0, 0);
+
+        public Line plus(Line other) {
+            return new Line(
+                    bids + other.bids,
+                    spend + other.spend,
+                    referenceBids + other.referenceBids,
+                    referenceSpend + other.referenceSpend);
+        }
+
+        /** 1 means as much as the reference; NaN that neither spent anything. */
+        public double share() {
+            return (double) spend / referenceSpend;
+        }
+    }
+
+    public Line total() {
+        return byClass.values().stream().reduce(Line.NONE, Line::plus);
+    }
+}

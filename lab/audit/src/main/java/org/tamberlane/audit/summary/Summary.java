@@ -1,0 +1,85 @@
+package org.tamberlane.audit.summary;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.tamberlane.audit.admin.CampaignDay;
+import org.tamberlane.audit.witness.Event;
+import org.tamberlane.audit.witness.Events;
+
+/** All that an audit needs of one or more records. It is made where a record lies, and stored as gzipped JSON. */
+public record Summary(
+        int version,
+        List<Run> runs,
+        long end,
+        Events events,
+        Answers answers,
+        List<Account> accounts,
+        List<ListedWin> listedWins) {
+    static final int VERSION = 1;
+
+    public Summary {
+        if (version != VERSION) {
+            throw new IllegalArgumentException("a summary of version " + version + ", but this build reads " + VERSION);
+        }
+    }
+
+    public static Summary read(Path file) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            return new ObjectMapper().readValue(in, Summary.class);
+        }
+    }
+
+    public void write(Path file) throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            new ObjectMapper().writeValue(out, this);
+        }
+    }
+
+    /** The parts must not be used afterwards. Budgets at the start are taken from the earliest. */
+    public static Summary merge(List<Summary> parts) {
+        List<Run> runs = new ArrayList<>();
+        List<Event> events = new ArrayList<>();
+        Answers answers = new Answers();
+        Map<CampaignDay, Account> accounts = new HashMap<>();
+        List<ListedWin> listedWins = new ArrayList<>();
+        for (Summary part :
+                parts.stream().sorted(Comparator.comparingLong(Summary::start)).toList()) {
+            runs.addAll(part.runs);
+            events.addAll(part.events.all());
+            answers.addAll(part.answers);
+            part.accounts.forEach(account -> accounts.merge(account.campaignDay, account, Account::addAll));
+            listedWins.addAll(part.listedWins);
+        }
+        return new Summary(
+                VERSION,
+                runs.stream().distinct().toList(),
+                parts.stream().mapToLong(Summary::end).max().orElseThrow(),
+                Events.of(events.stream().distinct().toList()),
+                answers,
+                List.copyOf(accounts.values()),
+                listedWins);
+    }
+
+    public long start() {
+        return runs.stream().mapToLong(Run::start).min().orElseThrow();
+    }
+
+    public long windowNanos() {
+        return runs.getFirst().windowNanos();
+    }
+
+    public long leaseNanos() {
+        return runs.getFirst().leaseNanos();
+    }
+}

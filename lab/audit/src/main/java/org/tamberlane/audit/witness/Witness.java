@@ -1,0 +1,120 @@
+package org.tamberlane.audit.witness;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.audit.admin.AdminApi;
+import org.tamberlane.audit.admin.Spend;
+import org.tamberlane.audit.witness.Event.Edit;
+import org.tamberlane.audit.witness.Event.Fault;
+import org.tamberlane.audit.witness.Event.Poll;
+
+/**
+ * Edits campaigns during a run and notes its faults, so that the audit can time cuts and the return of money. It polls
+ * the spend of each campaign that it has edited. Closing it adds what it saw to the record. Safe for any thread.
+ */
+public final class Witness implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration EDIT_PATIENCE = Duration.ofMinutes(10);
+
+    private final AdminApi admin;
+    private final Path record;
+    private final List<Event> events = Collections.synchronizedList(new ArrayList<>());
+    private final Map<String, Thread> pollersByCampaign = new ConcurrentHashMap<>();
+    private final Map<String, Spend> latestByCampaign = new ConcurrentHashMap<>();
+
+    public Witness(AdminApi admin, Path record) {
+        this.admin = admin;
+        this.record = record;
+    }
+
+    /** Returns once the edit is acknowledged, retrying through any outage; so do {@link #pause} and {@link #resume}. */
+    public void setBudget(String campaign, long nanoDollars) throws IOException, InterruptedException {
+        String dollars = BigDecimal.valueOf(nanoDollars, 9).toPlainString();
+        edit(campaign, "{\"daily_budget\": \"" + dollars + "\"}", nanoDollars, null);
+    }
+
+    public void pause(String campaign) throws IOException, InterruptedException {
+        edit(campaign, "{\"status\": \"paused\"}", null, false);
+    }
+
+    public void resume(String campaign) throws IOException, InterruptedException {
+        edit(campaign, "{\"status\": \"active\"}", null, true);
+    }
+
+    /** Call just before injecting a fault. Run the result once it is mended; otherwise it counts as lasting for good. */
+    public Runnable fault(Fault.Kind kind, Fault.Scope scope, String target) {
+        Fault begun = new Fault(kind, scope, target, now(), Event.NEVER);
+        events.add(begun);
+        return () -> events.set(events.indexOf(begun), new Fault(kind, scope, target, begun.start(), now()));
+    }
+
+    /** The last spend polled since the campaign was first edited. */
+    public Optional<Spend> latest(String campaign) {
+        return Optional.ofNullable(latestByCampaign.get(campaign));
+    }
+
+    @Override
+    public void close() throws IOException {
+        pollersByCampaign.values().forEach(Thread::interrupt);
+        Events.of(new ArrayList<>(events)).write(record);
+    }
+
+    private void edit(String campaign, String patch, @Nullable Long budget, @Nullable Boolean active)
+            throws IOException, InterruptedException {
+        long firstSent = now();
+        Edit unacknowledged = new Edit(campaign, budget, active, firstSent, firstSent, Event.NEVER);
+        events.add(unacknowledged);
+        while (true) {
+            long sent = now();
+            try {
+                admin.patch(campaign, patch);
+                events.set(events.indexOf(unacknowledged), new Edit(campaign, budget, active, firstSent, sent, now()));
+                pollersByCampaign.computeIfAbsent(campaign, _ -> Thread.startVirtualThread(() -> poll(campaign)));
+                return;
+            } catch (IOException failure) {
+                if (sent - firstSent > EDIT_PATIENCE.toNanos()) {
+                    throw failure;
+                }
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    private void poll(String campaign) {
+        try {
+            while (true) {
+                Thread.sleep(pollOnce(campaign) ? POLL_INTERVAL : RETRY_PAUSE);
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean pollOnce(String campaign) {
+        long asked = now();
+        try {
+            Spend spend = admin.spend(campaign);
+            events.add(new Poll(asked, now(), spend));
+            latestByCampaign.put(campaign, spend);
+            return true;
+        } catch (IOException outage) {
+            return false;
+        }
+    }
+
+    private static long now() {
+        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    }
+}
