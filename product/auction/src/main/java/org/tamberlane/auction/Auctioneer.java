@@ -1,0 +1,202 @@
+package org.tamberlane.auction;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.index.IndexedCampaign;
+import org.tamberlane.auction.json.JacksonCursor;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.json.MalformedRequest;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.request.RequestReader;
+import org.tamberlane.auction.response.ResponseWriter;
+import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.rules.Opportunity;
+
+/**
+ * Turns a bid request into a bid response. Each bidding thread has its own, and calls {@link #read} and then
+ * {@link #bid}. For each imp, the dearest campaign that matches and can reserve the cost makes the bid.
+ *
+ * @param <T> what the caller attached to each campaign in the index
+ */
+public final class Auctioneer<T> {
+    public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
+    public static final int MAX_IMPS = Limits.IMPS;
+
+    private final RequestReader reader = new RequestReader(JacksonCursor::new);
+    private final BidRequest request = reader.request();
+    private final Opportunity opportunity = new Opportunity(request);
+    private final Fit fit = new Fit();
+    private final Bid<T> bid = new Bid<>(opportunity, fit);
+    private final Text setting = new Text();
+    private final IntArrayList refusedSlots = new IntArrayList();
+    private final Buyer<T> buyer;
+    private final int winWindowSeconds;
+    private final SplittableRandom random;
+    private final Candidates<T> candidates;
+    private final FunnelSampler sampler;
+    private final ResponseWriter<T> writer;
+
+    private boolean requestIsValid;
+    private String problem = "";
+    private NoBidReason noBidReason = NoBidReason.NO_FUNDED_MATCH;
+
+    /** The seed decides draws between equal campaigns, so threads should have different ones. */
+    public Auctioneer(Buyer<T> buyer, int winWindowSeconds, long seed) {
+        this.buyer = buyer;
+        this.winWindowSeconds = winWindowSeconds;
+        random = new SplittableRandom(seed);
+        candidates = new Candidates<>(random);
+        sampler = new FunnelSampler(random);
+        writer = new ResponseWriter<>(buyer, winWindowSeconds);
+    }
+
+    /** Reads a body, and keeps no reference to it. False if it is malformed or past a limit: see {@link #problem}. */
+    public boolean read(byte[] body, int offset, int length) {
+        requestIsValid = false;
+        try {
+            reader.read(body, offset, length);
+            requestIsValid = true;
+        } catch (MalformedRequest e) {
+            problem = Objects.requireNonNull(e.getMessage());
+        }
+        return requestIsValid;
+    }
+
+    /** Why the last body was refused. */
+    public String problem() {
+        return problem;
+    }
+
+    /** The time that the request allows, network included. */
+    public int tmaxMillis(ExchangeSettings exchange) {
+        return request.tmaxMillis > 0 ? request.tmaxMillis : exchange.defaultTmaxMillis();
+    }
+
+    /** Bids on the request last read, and returns the number of bids. Each has been reserved with the {@link Buyer}. */
+    public int bid(CampaignIndex<T> index, ExchangeSettings exchange, long wallMillis) {
+        if (!requestIsValid) {
+            throw new IllegalStateException("no valid request has been read");
+        }
+        setScene(exchange, wallMillis);
+        NoBidReason refusal = refusalOfRequest();
+        if (refusal != null) {
+            noBidReason = refusal;
+            return 0;
+        }
+        noBidReason = NoBidReason.CURRENCY;
+        int bids = 0;
+        for (int i = 0; i < request.imps.size(); i++) {
+            opportunity.select(request.imps.get(i));
+            NoBidReason reason = refusalOfImp();
+            if (reason == null) {
+                reason = auction(index, exchange, bids);
+            }
+            if (reason == null) {
+                bids++;
+            } else if (reason.compareTo(noBidReason) > 0) {
+                noBidReason = reason;
+            }
+        }
+        if (bids > 0) {
+            writer.finish(exchange);
+        }
+        return bids;
+    }
+
+    /** The response's JSON, after {@link #bid} has made at least one bid. */
+    public JsonOutput response() {
+        return writer.output();
+    }
+
+    /** After {@link #bid} has made none. */
+    public NoBidReason noBidReason() {
+        return noBidReason;
+    }
+
+    private void setScene(ExchangeSettings exchange, long wallMillis) {
+        opportunity.exchange = Kind.EXCHANGE.key(setting.copy(exchange.name()));
+        opportunity.seat = Kind.SEAT.key(setting.copy(Objects.requireNonNullElse(exchange.seat(), "")));
+        opportunity.wallMillis = wallMillis;
+    }
+
+    private @Nullable NoBidReason refusalOfRequest() {
+        if (!request.takesDollars) {
+            return NoBidReason.CURRENCY;
+        }
+        if (!request.allowedSeats.allows(opportunity.seat) || request.blockedSeats.contains(opportunity.seat)) {
+            return NoBidReason.SEAT;
+        }
+        return request.understood ? null : NoBidReason.UNREADABLE_RESTRICTION;
+    }
+
+    private @Nullable NoBidReason refusalOfImp() {
+        Imp imp = opportunity.imp;
+        if (!imp.understood) {
+            return NoBidReason.UNREADABLE_RESTRICTION;
+        }
+        if (imp.expirySeconds > winWindowSeconds) {
+            return NoBidReason.EXPIRY;
+        }
+        if (!imp.offersAnyFormat()) {
+            return NoBidReason.FORMAT;
+        }
+        if (opportunity.hasOpenAuction() || opportunity.hasOpenDeal()) {
+            return null;
+        }
+        return opportunity.marketplace.dealsOnly ? NoBidReason.PRIVATE_AUCTION : NoBidReason.CURRENCY;
+    }
+
+    /** Bids on the selected imp and returns null, or says why not. */
+    private @Nullable NoBidReason auction(CampaignIndex<T> index, ExchangeSettings exchange, int position) {
+        long[] fundedSlots = buyer.fundedSlots();
+        int winningSlot = -1;
+        refusedSlots.clear();
+        candidates.start(index, opportunity, fundedSlots);
+        for (IndexedCampaign<T> campaign = candidates.next(); campaign != null; campaign = candidates.next()) {
+            if (!campaign.rules.match(opportunity, random, fit)) {
+                continue;
+            }
+            bid.propose(campaign, position);
+            if (buyer.reserve(bid)) {
+                writer.add(bid, opportunity.imp, campaign.text(fit.creativeIndex), fit, exchange);
+                winningSlot = candidates.slot();
+                break;
+            }
+            refusedSlots.add(candidates.slot());
+        }
+        int weight = sampler.nextWeight(opportunity.wallMillis);
+        if (weight > 0) {
+            countMatches(index, fundedSlots, winningSlot, weight);
+        }
+        if (winningSlot >= 0) {
+            return null;
+        }
+        return refusedSlots.isEmpty() ? NoBidReason.NO_FUNDED_MATCH : NoBidReason.NO_MONEY;
+    }
+
+    private void countMatches(CampaignIndex<T> index, long[] fundedSlots, int winningSlot, int weight) {
+        int refused = refusedSlots.size();
+        Arrays.sort(refusedSlots.elements(), 0, refused);
+        candidates.start(index, opportunity, null);
+        for (IndexedCampaign<T> campaign = candidates.next(); campaign != null; campaign = candidates.next()) {
+            int slot = candidates.slot();
+            if (slot == winningSlot) {
+                buyer.countMatches(campaign.attachment, MatchOutcome.BID, weight);
+            } else if (campaign.rules.match(opportunity, random, fit)) {
+                boolean outbid = winningSlot >= 0
+                        && Candidates.isFunded(fundedSlots, slot)
+                        && Arrays.binarySearch(refusedSlots.elements(), 0, refused, slot) < 0;
+                buyer.countMatches(campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
+            }
+        }
+    }
+}

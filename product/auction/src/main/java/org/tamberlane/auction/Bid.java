@@ -1,0 +1,91 @@
+package org.tamberlane.auction;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.index.IndexedCampaign;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.rules.Opportunity;
+
+/** The bid being made. One object is reused for all of a thread's bids, so it is valid only during a call. */
+public final class Bid<T> {
+    private static final long IMPRESSIONS_PER_PRICE = 1000;
+
+    private final Opportunity opportunity;
+    private final Fit fit;
+    private @Nullable IndexedCampaign<T> campaign;
+    private int position;
+    private long costNanos;
+
+    Bid(Opportunity opportunity, Fit fit) {
+        this.opportunity = opportunity;
+        this.fit = fit;
+    }
+
+    /** Becomes the bid of a campaign that has just matched. */
+    void propose(IndexedCampaign<T> matched, int positionInResponse) {
+        campaign = matched;
+        position = positionInResponse;
+        costNanos = costNanos(fit.cpmNanos, multiplierMillionths());
+    }
+
+    /** What a win at this price costs: a thousandth of it for each impression billed, rounded up. */
+    public static long costNanos(long cpmNanos, long multiplierMillionths) {
+        if (multiplierMillionths == Imp.ONE_IN_MILLIONTHS) {
+            return Math.ceilDiv(cpmNanos, IMPRESSIONS_PER_PRICE);
+        }
+        return BigDecimal.valueOf(cpmNanos, 3)
+                .multiply(BigDecimal.valueOf(multiplierMillionths, 6))
+                .setScale(0, RoundingMode.CEILING)
+                .longValueExact();
+    }
+
+    /** Its place among the bids of this response, from 0. */
+    public int position() {
+        return position;
+    }
+
+    public T campaign() {
+        return Objects.requireNonNull(campaign).attachment;
+    }
+
+    /** The price: the campaign's own, or less under a fixed-price deal. */
+    public long cpmNanos() {
+        return fit.cpmNanos;
+    }
+
+    /** The most that a win can cost. */
+    public long costNanos() {
+        return costNanos;
+    }
+
+    public long multiplierMillionths() {
+        return opportunity.imp.multiplierMillionths;
+    }
+
+    /** Whether the request is a test, whose wins are not billable. */
+    public boolean test() {
+        return opportunity.request.test;
+    }
+
+    public int creativeIndex() {
+        return fit.creativeIndex;
+    }
+
+    public String creativeId() {
+        return Objects.requireNonNull(campaign).text(fit.creativeIndex).creativeId;
+    }
+
+    /** Valid UTF-8 of at most {@link Limits#ID_BYTES} bytes, as is the imp's id. */
+    public Text requestId() {
+        return opportunity.request.id;
+    }
+
+    public Text impId() {
+        return opportunity.imp.id;
+    }
+}

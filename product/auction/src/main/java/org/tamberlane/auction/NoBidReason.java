@@ -1,0 +1,24 @@
+package org.tamberlane.auction;
+
+/**
+ * Why a request got no bid. Reasons are in the order in which they are checked, and a request with several imps
+ * reports the one that got furthest.
+ */
+public enum NoBidReason {
+    /** The request does not take US dollars, or states its floor in another currency. */
+    CURRENCY,
+    /** {@code wseat} or {@code bseat} excludes our seat. */
+    SEAT,
+    /** The request carries a restriction that can't be evaluated, such as a floor that is not a number. */
+    UNREADABLE_RESTRICTION,
+    /** {@code imp.exp} is longer than the win window. */
+    EXPIRY,
+    /** The imp offers no banner, video, audio or native placement that is complete enough to fill. */
+    FORMAT,
+    /** A private auction, with no deal open to our seat in US dollars. */
+    PRIVATE_AUCTION,
+    /** No campaign in the funded bitmap fits the imp and meets its floor. */
+    NO_FUNDED_MATCH,
+    /** Campaigns matched, but none could reserve the cost. */
+    NO_MONEY
+}

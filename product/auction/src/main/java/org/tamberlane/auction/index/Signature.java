@@ -1,0 +1,84 @@
+package org.tamberlane.auction.index;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import org.tamberlane.auction.request.BannerSlot;
+import org.tamberlane.auction.request.Context;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.rules.Audience;
+import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Offer;
+
+/**
+ * A lossy summary of formats, countries and device types in 64 bits. A campaign whose signature shares no bit with an
+ * imp's in one of those three parts can't match it, which rules out most of a posting list without leaving the list.
+ */
+final class Signature {
+    private static final long VIDEO = 1;
+    private static final long AUDIO = 1 << 1;
+    private static final long NATIVE = 1 << 2;
+    private static final int SIZES_SHIFT = 3;
+    private static final int SIZE_BITS = 20;
+    private static final int DEVICES_SHIFT = SIZES_SHIFT + SIZE_BITS;
+    private static final int COUNTRIES_SHIFT = 32;
+
+    private static final long ANY_SIZE = ((1L << SIZE_BITS) - 1) << SIZES_SHIFT;
+    private static final long FORMATS = VIDEO | AUDIO | NATIVE | ANY_SIZE;
+    private static final long DEVICES = (long) Audience.ANY_DEVICE << DEVICES_SHIFT;
+    private static final long COUNTRIES = -1L << COUNTRIES_SHIFT;
+
+    private Signature() {}
+
+    static boolean overlap(long campaign, long imp) {
+        long shared = campaign & imp;
+        return (shared & FORMATS) != 0 && (shared & COUNTRIES) != 0 && (shared & DEVICES) != 0;
+    }
+
+    static long of(Offer offer, Audience audience) {
+        long signature = (long) audience.deviceBits << DEVICES_SHIFT;
+        signature |= audience.countries.length == 0 ? COUNTRIES : 0;
+        for (long country : audience.countries) {
+            signature |= countryBit(country);
+        }
+        for (Creative creative : offer.creatives()) {
+            signature |= formatBits(creative.format());
+        }
+        return signature;
+    }
+
+    static long of(Imp imp, Context context) {
+        long signature = (long) Audience.deviceBit(context.deviceType) << DEVICES_SHIFT
+                | countryBit(context.place().country)
+                | (imp.video.offered ? VIDEO : 0)
+                | (imp.audio.offered ? AUDIO : 0)
+                | (imp.nativeSlot.offered ? NATIVE : 0);
+        for (int i = 0; imp.banner.offered && i < imp.banner.formats.size(); i++) {
+            BannerSlot.Format format = imp.banner.formats.get(i);
+            signature |= format.isRatio() ? ANY_SIZE : sizeBit(format.width, format.height);
+        }
+        return signature;
+    }
+
+    private static long formatBits(Creative.Format format) {
+        return switch (format) {
+            case Creative.Banner banner -> {
+                long bits = 0;
+                for (Creative.Size size : banner.sizes()) {
+                    bits |= sizeBit(size.width(), size.height());
+                }
+                yield bits;
+            }
+            case Creative.Video _ -> VIDEO;
+            case Creative.Audio _ -> AUDIO;
+            case Creative.Native _ -> NATIVE;
+        };
+    }
+
+    private static long sizeBit(int width, int height) {
+        int hash = HashCommon.mix(width << 16 ^ height);
+        return 1L << (SIZES_SHIFT + (hash >>> 1) % SIZE_BITS);
+    }
+
+    private static long countryBit(long country) {
+        return 1L << (COUNTRIES_SHIFT + (country & (Long.SIZE - COUNTRIES_SHIFT - 1)));
+    }
+}

@@ -1,0 +1,62 @@
+package org.tamberlane.auction.json;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** Reads decimal numbers exactly, as whole counts of a small unit. */
+public final class Decimals {
+    public static final long NOT_A_NUMBER = Long.MIN_VALUE;
+
+    /** Larger magnitudes read as this. */
+    public static final long MAX = 1_000_000_000_000_000_000L;
+
+    private static final int MAX_DIGITS = 18;
+    private static final int MAX_TEXT_LENGTH = 400;
+
+    private Decimals() {}
+
+    /** The number times ten to the power of {@code decimals}, rounded up or down. */
+    public static long scaled(Text text, int decimals, boolean roundUp) {
+        int point = text.find('.', 0);
+        if (point == 0 || point + decimals > MAX_DIGITS) {
+            return scaledInAnyNotation(text, decimals, roundUp);
+        }
+        long value = 0;
+        boolean inexact = false;
+        for (int i = 0; i < Math.max(text.length(), point + decimals + 1); i++) {
+            if (i == point) {
+                continue;
+            }
+            int digit = i < text.length() ? text.at(i) - '0' : 0;
+            if (digit < 0 || digit > 9) {
+                return scaledInAnyNotation(text, decimals, roundUp);
+            } else if (i <= point + decimals) {
+                value = value * 10 + digit;
+            } else {
+                inexact |= digit != 0;
+            }
+        }
+        return inexact && roundUp ? value + 1 : value;
+    }
+
+    /** Allocates, so it is kept for signs, exponents and spaces. */
+    private static long scaledInAnyNotation(Text text, int decimals, boolean roundUp) {
+        if (text.length() > MAX_TEXT_LENGTH) {
+            return NOT_A_NUMBER;
+        }
+        BigDecimal number;
+        try {
+            number = new BigDecimal(text.toString().strip());
+        } catch (NumberFormatException e) {
+            return NOT_A_NUMBER;
+        }
+        // Rescaling takes time in proportion to the exponent, so extremes are settled first.
+        long wholeDigits = (long) number.precision() - number.scale() + decimals;
+        if (number.signum() == 0 || wholeDigits > MAX_DIGITS) {
+            return number.signum() * MAX;
+        }
+        BigDecimal scaled = wholeDigits < 0 ? BigDecimal.valueOf(number.signum(), 1) : number.movePointRight(decimals);
+        return scaled.setScale(0, roundUp ? RoundingMode.CEILING : RoundingMode.FLOOR)
+                .longValueExact();
+    }
+}

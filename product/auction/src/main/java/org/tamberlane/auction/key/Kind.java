@@ -1,0 +1,160 @@
+package org.tamberlane.auction.key;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Collection;
+import java.util.Locale;
+import org.tamberlane.auction.json.Text;
+
+/**
+ * The kinds of text that requests and campaigns are compared on. Both sides reduce a value to a <em>key</em>, a 64-bit
+ * hash of its kind and its normal spelling, and from then on compare only keys.
+ */
+public enum Kind {
+    /** A domain or app bundle. A domain loses its scheme, port, path, final dot and leading {@code www.}. */
+    PROPERTY,
+    /** Two-letter codes become three-letter ones. */
+    COUNTRY,
+    REGION,
+    CITY,
+    OPERATING_SYSTEM,
+    CATEGORY,
+    /** Only the part before any dash counts. */
+    LANGUAGE,
+    MIME,
+    EXCHANGE,
+    // Ids, in which letter case matters.
+    SEGMENT,
+    DEAL,
+    SEAT;
+
+    /** The key of blank text, and of nothing else. */
+    public static final long NO_KEY = 0;
+
+    private static final long UNMATCHED_KEY = -1;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long HIGH_BITS = EACH_BYTE << 7;
+
+    public long key(String value) {
+        return key(Text.of(value));
+    }
+
+    public long key(Text value) {
+        int from = start(value);
+        int to = end(value, from);
+        long key = hash(value, from, to);
+        return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
+    }
+
+    /**
+     * Sorted and distinct, as {@link KeySet} expects of the other side. A blank value gets a key that matches nothing,
+     * since dropping it could turn a list into no restriction at all.
+     */
+    public long[] keys(Collection<String> values) {
+        KeySet keys = new KeySet();
+        for (String value : values) {
+            long key = key(value);
+            keys.add(key == NO_KEY ? UNMATCHED_KEY : key);
+        }
+        return keys.toSortedArray();
+    }
+
+    /** Adds a category or domain and those above it: IAB7 for IAB7-39, example.com for news.example.com. */
+    public void addWithParents(Text value, KeySet keys) {
+        int from = start(value);
+        int to = end(value, from);
+        keys.add(hash(value, from, to));
+        if (this == CATEGORY) {
+            int dash = value.find('-', from);
+            if (dash < to) {
+                keys.add(hash(value, from, dash));
+            }
+            return;
+        }
+        int maxDomainLength = 253;
+        for (int dot = value.find('.', Math.max(from, to - maxDomainLength));
+                dot < to;
+                dot = value.find('.', dot + 1)) {
+            keys.add(hash(value, dot + 1, to));
+        }
+    }
+
+    private int start(Text value) {
+        int from = 0;
+        while (from < value.length() && value.at(from) == ' ') {
+            from++;
+        }
+        if (this == PROPERTY) {
+            from += value.hasAt(from, "https://") ? 8 : value.hasAt(from, "http://") ? 7 : 0;
+            from += value.hasAt(from, "www.") ? 4 : 0;
+        }
+        return from;
+    }
+
+    private int end(Text value, int from) {
+        int to = value.length();
+        if (this == PROPERTY) {
+            to = from;
+            while (to < value.length() && !endsHost(value.at(to))) {
+                to++;
+            }
+        } else if (this == LANGUAGE) {
+            to = Math.min(value.find('-', from), value.find('_', from));
+        }
+        while (to > from && (value.at(to - 1) == ' ' || (this == PROPERTY && value.at(to - 1) == '.'))) {
+            to--;
+        }
+        return to;
+    }
+
+    private static boolean endsHost(byte b) {
+        return b <= '?' && (b == '/' || b == ':' || b == '?' || b == '#');
+    }
+
+    /** The key of part of a text, taken as it stands except for letter case. */
+    long hash(Text value, int from, int to) {
+        boolean foldCase = ordinal() < SEGMENT.ordinal();
+        long key = hash(value.bytes(), value.offset() + from, to - from, foldCase);
+        if (key != NO_KEY || from == to) {
+            return key;
+        }
+        Text part = new Text().view(value.bytes(), value.offset() + from, to - from);
+        Text lowerCase = Text.of(part.toString().toLowerCase(Locale.ROOT));
+        return hash(lowerCase.bytes(), 0, lowerCase.length(), false);
+    }
+
+    /** Gives no key if asked to fold letters outside ASCII. */
+    private long hash(byte[] bytes, int offset, int length, boolean foldCase) {
+        if (length == 0) {
+            return NO_KEY;
+        }
+        long hash = ((long) length << 8 | ordinal()) * 0x9E3779B97F4A7C15L;
+        for (int done = 0; done < length; done += Long.BYTES) {
+            long word = word(bytes, offset + done, Math.min(length - done, Long.BYTES));
+            if (foldCase) {
+                if ((word & HIGH_BITS) != 0) {
+                    return NO_KEY;
+                }
+                long capitals = (word + (0x80 - 'A') * EACH_BYTE) & ~(word + (0x7f - 'Z') * EACH_BYTE) & HIGH_BITS;
+                word |= capitals >>> 2;
+            }
+            hash = HashCommon.murmurHash3(hash ^ word);
+        }
+        return hash == NO_KEY ? 1 : hash;
+    }
+
+    private static long word(byte[] bytes, int at, int count) {
+        if (at + Long.BYTES <= bytes.length) {
+            return (long) WORDS.get(bytes, at) & -1L >>> (Long.SIZE - Byte.SIZE * count);
+        }
+        long word = 0;
+        for (int i = 0; i < count; i++) {
+            word |= (bytes[at + i] & 0xffL) << (Byte.SIZE * i);
+        }
+        return word;
+    }
+}

@@ -1,0 +1,99 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/** A {@code banner} object. */
+public final class BannerSlot extends Slot {
+    /** The {@code format} list, or without one the banner's own size. */
+    public final Pool<Format> formats = new Pool<>(Format::new, Limits.OBJECTS_PER_LIST, "banner formats");
+
+    public final KeySet mimes = new KeySet();
+    public final KeySet blockedTypes = new KeySet();
+
+    void read(JsonValues in) {
+        clear();
+        formats.clear();
+        mimes.clear();
+        blockedTypes.clear();
+        int width = 0;
+        int height = 0;
+        boolean outer = in.beginPart();
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case W -> width = in.integer(0);
+                case H -> height = in.integer(0);
+                case FORMAT -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        if (!formats.add().read(in)) {
+                            formats.removeLast();
+                        }
+                    }
+                }
+                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                case BTYPE -> CommonValues.readCodes(in, blockedTypes);
+                default -> readShared(field, in);
+            }
+        }
+        if (formats.size() == 0 && width > 0 && height > 0) {
+            Format own = formats.add();
+            own.width = width;
+            own.height = height;
+        }
+        offered = in.endPart(outer) && formats.size() > 0;
+    }
+
+    public boolean takes(int width, int height) {
+        for (int i = 0; i < formats.size(); i++) {
+            if (formats.get(i).takes(width, height)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An exact size, or a ratio with a least width. */
+    public static final class Format implements Pool.Item {
+        public int width;
+        public int height;
+        private int widthRatio;
+        private int heightRatio;
+        private int minWidth;
+
+        @Override
+        public void clear() {
+            width = 0;
+            height = 0;
+            widthRatio = 0;
+            heightRatio = 0;
+            minWidth = 0;
+        }
+
+        public boolean isRatio() {
+            return widthRatio > 0 && heightRatio > 0;
+        }
+
+        boolean takes(int creativeWidth, int creativeHeight) {
+            return (creativeWidth == width && creativeHeight == height)
+                    || (isRatio()
+                            && creativeWidth >= minWidth
+                            && (long) creativeWidth * heightRatio == (long) creativeHeight * widthRatio);
+        }
+
+        boolean read(JsonValues in) {
+            for (Field field = in.firstField(); field != null; field = in.nextField()) {
+                switch (field) {
+                    case W -> width = in.integer(0);
+                    case H -> height = in.integer(0);
+                    case WRATIO -> widthRatio = in.integer(0);
+                    case HRATIO -> heightRatio = in.integer(0);
+                    case WMIN -> minWidth = in.minimum();
+                    default -> in.skip();
+                }
+            }
+            return (width > 0 && height > 0) || isRatio();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.MalformedRequest;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/**
+ * What matters to us in an OpenRTB bid request. This and the objects within it are filled anew for every request, each
+ * by its own {@code read}, and only read by other packages.
+ */
+public final class BidRequest {
+    private static final int MAX_TMAX_MILLIS = 60_000;
+
+    public final Text id = new Text();
+    public final Pool<Imp> imps = new Pool<>(Imp::new, Limits.IMPS, "imps");
+    public final Context context = new Context();
+    public final CreativeLimits creativeLimits = new CreativeLimits();
+    public final KeySet allowedSeats = new KeySet();
+    public final KeySet blockedSeats = new KeySet();
+
+    /** 0 if the request states none. */
+    public int tmaxMillis;
+
+    public boolean test;
+    public boolean takesDollars;
+
+    /** False if a restriction on the whole request can't be evaluated. */
+    public boolean understood;
+
+    /** Some exchanges put {@code pmp} here, for all imps. */
+    private final Marketplace sharedMarketplace = new Marketplace();
+
+    void read(JsonValues in, JsonValues embedded) {
+        clear();
+        boolean outer = in.beginPart();
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case ID -> CommonValues.readId(in, id);
+                case IMP -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        imps.add().read(in, embedded);
+                    }
+                }
+                case SITE, APP, DOOH, DEVICE, USER, REGS -> context.read(field, in);
+                case TMAX -> readTmax(in);
+                case TEST -> test = in.flag();
+                case CUR -> readCurrencies(in);
+                case WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
+                case BSEAT -> CommonValues.readKeys(in, Kind.SEAT, blockedSeats);
+                case PMP -> sharedMarketplace.read(in);
+                default -> creativeLimits.read(field, in);
+            }
+        }
+        understood = in.endPart(outer) && !context.privacy.demandsDisclosure;
+        context.finish();
+        checkIds();
+    }
+
+    /** The deals and auction type that apply to the imp. */
+    public Marketplace marketplace(Imp imp) {
+        return imp.marketplace.stated ? imp.marketplace : sharedMarketplace;
+    }
+
+    private void clear() {
+        id.clear();
+        imps.clear();
+        context.clear();
+        creativeLimits.clear();
+        allowedSeats.clear();
+        blockedSeats.clear();
+        sharedMarketplace.clear();
+        tmaxMillis = 0;
+        test = false;
+        takesDollars = true;
+    }
+
+    private void readTmax(JsonValues in) {
+        boolean outer = in.beginPart();
+        long micros = in.decimal(3, 0);
+        tmaxMillis = micros > 0 ? Math.clamp(micros / 1000, 1, MAX_TMAX_MILLIS) : 0;
+        in.endPart(outer);
+    }
+
+    private void readCurrencies(JsonValues in) {
+        boolean anyListed = false;
+        boolean dollarsListed = false;
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            Text currency = in.text();
+            anyListed |= !currency.isEmpty();
+            dollarsListed |= currency.is("usd");
+        }
+        takesDollars = dollarsListed || !anyListed;
+    }
+
+    private void checkIds() {
+        if (id.isEmpty()) {
+            throw new MalformedRequest("the request has no id");
+        }
+        if (imps.size() == 0) {
+            throw new MalformedRequest("the request has no imp");
+        }
+        for (int i = 0; i < imps.size(); i++) {
+            if (imps.get(i).id.isEmpty()) {
+                throw new MalformedRequest("an imp has no id");
+            }
+            for (int earlier = 0; earlier < i; earlier++) {
+                if (imps.get(i).id.sameAs(imps.get(earlier).id)) {
+                    throw new MalformedRequest("two imps have the same id");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.MalformedRequest;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/** Reads the kinds of value that several request objects have. */
+final class CommonValues {
+    private static final int NO_CODE = Integer.MIN_VALUE;
+
+    private CommonValues() {}
+
+    static void readKeys(JsonValues in, Kind kind, KeySet keys) {
+        boolean loneValue = in.atScalar();
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            Text value = in.text();
+            if (loneValue && value.find(',', 0) < value.length()) {
+                in.raiseDoubt(); // perhaps several values, of which a block list would then block none
+            }
+            keys.add(kind.key(value));
+        }
+    }
+
+    static void readCodes(JsonValues in, KeySet codes) {
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            int code = in.integer(NO_CODE);
+            if (code != NO_CODE) {
+                codes.add(KeySet.code(code));
+            }
+        }
+    }
+
+    /** Reads an id that a response will repeat. */
+    static void readId(JsonValues in, Text id) {
+        Text value = in.text();
+        if (value.length() > Limits.ID_BYTES) {
+            throw new MalformedRequest("an id is longer than " + Limits.ID_BYTES + " bytes");
+        }
+        if (!value.isValidUtf8()) {
+            throw new MalformedRequest("an id is not valid Unicode");
+        }
+        id.copy(value);
+    }
+}

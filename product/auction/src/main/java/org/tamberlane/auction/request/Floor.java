@@ -1,0 +1,93 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.Text;
+
+/**
+ * The least that an imp, a video or audio slot, or a deal accepts, in nano-dollars per thousand impressions. Amounts are
+ * rounded up, so comparing a whole price with one gives the exact answer.
+ */
+public final class Floor {
+    public static final long UNSTATED = -1;
+
+    private static final int NANO_DECIMALS = 9;
+
+    public boolean inDollars;
+
+    /** {@code bidfloor}, or {@link #UNSTATED}. */
+    public long flatCpmNanos;
+
+    private long cpmNanosPerSecond;
+    private final Pool<Range> ranges = new Pool<>(Range::new, Limits.OBJECTS_PER_LIST, "duration floors");
+
+    public boolean dependsOnDuration() {
+        return cpmNanosPerSecond > 0 || ranges.size() > 0;
+    }
+
+    /** The highest floor that applies to a creative, or {@link #UNSTATED}. Banners and native ads last 0 seconds. */
+    public long cpmNanos(int durationSeconds) {
+        long floor = flatCpmNanos;
+        if (durationSeconds == 0) {
+            return floor;
+        }
+        if (cpmNanosPerSecond > 0) {
+            floor = Math.max(floor, Math.min(cpmNanosPerSecond, Long.MAX_VALUE / durationSeconds) * durationSeconds);
+        }
+        for (int i = 0; i < ranges.size(); i++) {
+            Range range = ranges.get(i);
+            if (durationSeconds >= range.minSeconds && durationSeconds <= range.maxSeconds) {
+                floor = Math.max(floor, range.cpmNanos);
+            }
+        }
+        return floor;
+    }
+
+    void clear() {
+        inDollars = true;
+        flatCpmNanos = UNSTATED;
+        cpmNanosPerSecond = 0;
+        ranges.clear();
+    }
+
+    void read(Field field, JsonValues in) {
+        switch (field) {
+            case BIDFLOOR -> flatCpmNanos = Math.max(UNSTATED, in.decimal(NANO_DECIMALS, UNSTATED));
+            case BIDFLOORCUR -> {
+                Text currency = in.text();
+                inDollars = currency.isEmpty() || currency.is("usd");
+            }
+            case MINCPMPERSEC -> cpmNanosPerSecond = in.decimal(NANO_DECIMALS, 0);
+            case DURFLOORS -> {
+                for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                    ranges.add().read(in);
+                }
+            }
+            default -> in.skip();
+        }
+    }
+
+    private static final class Range implements Pool.Item {
+        int minSeconds;
+        int maxSeconds;
+        long cpmNanos;
+
+        @Override
+        public void clear() {
+            minSeconds = 0;
+            maxSeconds = Integer.MAX_VALUE;
+            cpmNanos = UNSTATED;
+        }
+
+        void read(JsonValues in) {
+            for (Field field = in.firstField(); field != null; field = in.nextField()) {
+                switch (field) {
+                    case MINDUR -> minSeconds = in.minimum();
+                    case MAXDUR -> maxSeconds = in.maximum();
+                    case BIDFLOOR -> cpmNanos = in.decimal(NANO_DECIMALS, UNSTATED);
+                    default -> in.skip();
+                }
+            }
+        }
+    }
+}

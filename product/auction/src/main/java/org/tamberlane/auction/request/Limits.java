@@ -1,0 +1,15 @@
+package org.tamberlane.auction.request;
+
+/** A request past any of these is refused as malformed. Nesting has its limit in the JSON cursor. */
+public final class Limits {
+    public static final int BODY_BYTES = 1 << 20;
+    public static final int IMPS = 128;
+
+    /** Of a request, imp or deal id, all of which we echo. */
+    public static final int ID_BYTES = 256;
+
+    /** Of any other list of objects in an imp: formats, deals, duration floors, native assets. */
+    public static final int OBJECTS_PER_LIST = 1000;
+
+    private Limits() {}
+}

@@ -1,0 +1,68 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/** A {@code video} or {@code audio} object. */
+public final class MediaSlot extends Slot {
+    public final KeySet mimes = new KeySet();
+    public final KeySet protocols = new KeySet();
+    public final KeySet exactDurations = new KeySet();
+    public final Floor floor = new Floor();
+    public int minSeconds;
+    public int maxSeconds;
+    public int minKbps;
+    public int maxKbps;
+
+    /** Of the player; 0 if unstated. */
+    public int width;
+
+    public int height;
+
+    /** 1 for linear ads only, 2 for overlays only. */
+    public int linearity;
+
+    public boolean allowsSkipping;
+
+    void read(JsonValues in) {
+        clear();
+        boolean outer = in.beginPart();
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                case PROTOCOLS, PROTOCOL -> CommonValues.readCodes(in, protocols);
+                case RQDDURS -> CommonValues.readCodes(in, exactDurations);
+                case MINDURATION -> minSeconds = in.minimum();
+                case MAXDURATION, PODDUR -> maxSeconds = Math.min(maxSeconds, in.maximum());
+                case MINBITRATE -> minKbps = in.minimum();
+                case MAXBITRATE -> maxKbps = in.maximum();
+                case W -> width = in.integer(0);
+                case H -> height = in.integer(0);
+                case LINEARITY -> linearity = in.integer(0);
+                case SKIP -> allowsSkipping = in.flag();
+                case MINCPMPERSEC, DURFLOORS -> floor.read(field, in);
+                default -> readShared(field, in);
+            }
+        }
+        offered = in.endPart(outer) && !mimes.isEmpty();
+    }
+
+    @Override
+    void clear() {
+        super.clear();
+        mimes.clear();
+        protocols.clear();
+        exactDurations.clear();
+        floor.clear();
+        minSeconds = 0;
+        maxSeconds = Integer.MAX_VALUE;
+        minKbps = 0;
+        maxKbps = Integer.MAX_VALUE;
+        width = 0;
+        height = 0;
+        linearity = 0;
+        allowsSkipping = true;
+    }
+}

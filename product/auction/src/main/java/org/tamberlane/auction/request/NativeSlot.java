@@ -1,0 +1,98 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.MalformedRequest;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.KeySet;
+
+/** A {@code native} object, with the markup request inside it. */
+public final class NativeSlot extends Slot {
+    private static final int IMPRESSION_EVENT = 1;
+    private static final int PIXEL_METHOD = 1;
+
+    public final Pool<WantedAsset> assets = new Pool<>(WantedAsset::new, Limits.OBJECTS_PER_LIST, "native assets");
+
+    /** Whether the request had the outer {@code native} object of version 1.0, which the answer then needs too. */
+    public boolean wrapped;
+
+    /** Whether impression pixels go in {@code eventtrackers}, and not in the older {@code imptrackers}. */
+    public boolean takesEventPixels;
+
+    private final KeySet methods = new KeySet();
+
+    void read(JsonValues in, JsonValues embedded) {
+        clear();
+        assets.clear();
+        wrapped = false;
+        takesEventPixels = false;
+        boolean outer = in.beginPart();
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            if (field == Field.REQUEST && in.atScalar()) {
+                readEmbedded(in, embedded);
+            } else if (field == Field.REQUEST || field == Field.REQUEST_NATIVE) {
+                readMarkupRequest(in);
+            } else {
+                readShared(field, in);
+            }
+        }
+        offered = in.endPart(outer) && assets.size() > 0;
+    }
+
+    /** A request in a string that is not JSON spoils only this slot. */
+    private void readEmbedded(JsonValues in, JsonValues embedded) {
+        Text json = in.text();
+        if (json.isEmpty()) {
+            return;
+        }
+        try {
+            embedded.open(json.bytes(), json.offset(), json.length());
+            boolean outer = embedded.beginPart();
+            if (embedded.atObject()) {
+                readMarkupRequest(embedded);
+                embedded.close();
+            }
+            if (!embedded.endPart(outer)) {
+                in.raiseDoubt();
+            }
+        } catch (MalformedRequest e) {
+            in.raiseDoubt();
+        }
+    }
+
+    private void readMarkupRequest(JsonValues in) {
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case NATIVE -> {
+                    wrapped = true;
+                    readMarkupRequest(in);
+                }
+                case ASSETS -> {
+                    assets.clear();
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        assets.add().read(in);
+                    }
+                }
+                case EVENTTRACKERS -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        readEventTracker(in);
+                    }
+                }
+                default -> in.skip();
+            }
+        }
+    }
+
+    private void readEventTracker(JsonValues in) {
+        int event = 0;
+        methods.clear();
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case EVENT -> event = in.integer(0);
+                case METHODS -> CommonValues.readCodes(in, methods);
+                default -> in.skip();
+            }
+        }
+        takesEventPixels |= event == IMPRESSION_EVENT && methods.contains(KeySet.code(PIXEL_METHOD));
+    }
+}

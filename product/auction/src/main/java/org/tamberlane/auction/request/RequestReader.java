@@ -1,0 +1,36 @@
+package org.tamberlane.auction.request;
+
+import java.util.function.Supplier;
+import org.tamberlane.auction.json.JsonCursor;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.MalformedRequest;
+
+/** Reads bodies into one reused {@link BidRequest}. Belongs to one thread. */
+public final class RequestReader {
+    private final BidRequest request = new BidRequest();
+    private final JsonValues body;
+    private final JsonValues embedded;
+
+    public RequestReader(Supplier<JsonCursor> cursors) {
+        body = new JsonValues(cursors.get());
+        embedded = new JsonValues(cursors.get());
+    }
+
+    /** What was last read. It does not refer to the body's bytes. */
+    public BidRequest request() {
+        return request;
+    }
+
+    /** Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}. */
+    public void read(byte[] bytes, int offset, int length) {
+        if (length > Limits.BODY_BYTES) {
+            throw new MalformedRequest("the body is longer than " + Limits.BODY_BYTES + " bytes");
+        }
+        body.open(bytes, offset, length);
+        if (!body.atObject()) {
+            throw new MalformedRequest("the body is not a JSON object");
+        }
+        request.read(body, embedded);
+        body.close();
+    }
+}

@@ -1,0 +1,77 @@
+package org.tamberlane.auction.request;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/** One part that a native slot asks for. */
+public final class WantedAsset implements Pool.Item {
+    /** The sorts of asset. We never supply video, nor an asset without an id to answer under. */
+    public enum Sort {
+        TITLE,
+        IMAGE,
+        DATA,
+        OTHER
+    }
+
+    public final KeySet mimes = new KeySet();
+    public Sort sort = Sort.OTHER;
+    public int id;
+    public boolean required;
+
+    /** Of the image or data; 0 if unstated, as are the sizes. */
+    public int type;
+
+    public int maxCharacters;
+    public int width;
+    public int height;
+    public int minWidth;
+    public int minHeight;
+
+    @Override
+    public void clear() {
+        mimes.clear();
+        sort = Sort.OTHER;
+        id = -1;
+        required = false;
+        type = 0;
+        maxCharacters = Integer.MAX_VALUE;
+        width = 0;
+        height = 0;
+        minWidth = 0;
+        minHeight = 0;
+    }
+
+    void read(JsonValues in) {
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case ID -> id = in.integer(-1);
+                case REQUIRED -> required = in.flag();
+                case TITLE -> readDetails(in, Sort.TITLE);
+                case IMG -> readDetails(in, Sort.IMAGE);
+                case DATA -> readDetails(in, Sort.DATA);
+                default -> in.skip();
+            }
+        }
+        if (id < 0) {
+            sort = Sort.OTHER;
+        }
+    }
+
+    private void readDetails(JsonValues in, Sort sortOfDetails) {
+        sort = sortOfDetails;
+        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case TYPE -> type = in.integer(0);
+                case LEN -> maxCharacters = in.maximum();
+                case W -> width = in.integer(0);
+                case H -> height = in.integer(0);
+                case WMIN -> minWidth = in.minimum();
+                case HMIN -> minHeight = in.minimum();
+                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                default -> in.skip();
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package org.tamberlane.auction.rules;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.time.Instant;
+import java.time.ZoneId;
+import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.Marketplace;
+
+/** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
+public final class Opportunity {
+    private static final long SECONDS_PER_HOUR = 3600;
+    private static final int HOURS_PER_WEEK = 168;
+    private static final int EPOCH_HOUR_OF_WEEK = 72; // 1970 began on a Thursday
+
+    public final BidRequest request;
+    public Imp imp = new Imp();
+    public Marketplace marketplace = new Marketplace();
+    public long exchange;
+    public long seat;
+    public long wallMillis;
+
+    private final Object2IntOpenHashMap<ZoneId> hourOfWeekByZone = new Object2IntOpenHashMap<>();
+    private long hoursKnownForMinute;
+
+    public Opportunity(BidRequest request) {
+        this.request = request;
+        hourOfWeekByZone.defaultReturnValue(-1);
+    }
+
+    public void select(Imp next) {
+        imp = next;
+        marketplace = request.marketplace(next);
+    }
+
+    /** Whether bids outside any deal are taken. */
+    public boolean hasOpenAuction() {
+        return !marketplace.dealsOnly && imp.floor.inDollars;
+    }
+
+    public boolean hasOpenDeal() {
+        for (int i = 0; i < marketplace.deals.size(); i++) {
+            if (marketplace.deals.get(i).isOpenTo(seat)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A price below which no bid is taken. */
+    public long lowestFloorCpmNanos() {
+        boolean onlyImpFloor = marketplace.deals.size() == 0
+                && !(imp.video.offered && imp.video.floor.dependsOnDuration())
+                && !(imp.audio.offered && imp.audio.floor.dependsOnDuration());
+        return onlyImpFloor ? Math.max(0, imp.floor.flatCpmNanos) : 0;
+    }
+
+    /** From 0, for the first hour of Monday. */
+    int hourOfWeek(ZoneId zone) {
+        long minute = Math.floorDiv(wallMillis, 60_000);
+        if (minute != hoursKnownForMinute) {
+            hourOfWeekByZone.clear();
+            hoursKnownForMinute = minute;
+        }
+        int hour = hourOfWeekByZone.getInt(zone);
+        if (hour < 0) {
+            Instant now = Instant.ofEpochMilli(wallMillis);
+            long localSeconds =
+                    now.getEpochSecond() + zone.getRules().getOffset(now).getTotalSeconds();
+            hour = Math.floorMod(Math.floorDiv(localSeconds, SECONDS_PER_HOUR) + EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK);
+            hourOfWeekByZone.put(zone, hour);
+        }
+        return hour;
+    }
+}

@@ -1,0 +1,165 @@
+package org.tamberlane.auction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.json.CampaignJson;
+
+/** An auctioneer with campaigns and a buyer that has money unless told otherwise. JSON here may use ' for ". */
+final class Market implements Buyer<String> {
+    static final ObjectMapper JSON = new ObjectMapper()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    static final String BANNER = "'type':'banner','sizes':['300x250'],'markup':'<img src=x>'";
+    static final String BANNER_IMP = "'banner':{'w':300,'h':250}";
+
+    final Auctioneer<String> auctioneer = new Auctioneer<>(this, 300, 1);
+    final Set<String> refusing = new HashSet<>();
+    final List<String> asked = new ArrayList<>();
+    final List<Long> reservedNanos = new ArrayList<>();
+    final Map<String, Integer> funnel = new TreeMap<>();
+    ExchangeSettings exchange = ExchangeSettings.standard("default", false);
+    Instant now = Instant.parse("2027-01-04T12:00:00Z");
+    CampaignIndex<String> index = CampaignIndex.empty();
+
+    private final Map<String, Integer> slots = new HashMap<>();
+    private final BitSet funded = new BitSet();
+    private long[] fundedWords = {};
+
+    /** One campaign, "c", at $2.50 with the given creative. */
+    static Market withCreative(String creativeFields) {
+        return new Market().add("c", "2.50", "", creativeFields);
+    }
+
+    /** One campaign, "c", at $2.50 with a 300x250 banner. */
+    static Market withTargeting(String targetingFields) {
+        return new Market().add("c", "2.50", "'targeting':{" + targetingFields + "}", BANNER);
+    }
+
+    static String request(String impFields, String requestFields) {
+        return "{'id':'r','imp':[{'id':'1'," + impFields + "}]" + (requestFields.isEmpty() ? "" : ",") + requestFields
+                + "}";
+    }
+
+    static Offer offer(String id, String cpm, String campaignFields, String creativeFields) {
+        String json =
+                "{'id':'%s','advertiser':'acme','daily_budget':'100','bid_cpm':'%s',%s'creatives':[{'id':'cr','domain':'ads.acme.example',%s}]}"
+                        .formatted(id, cpm, campaignFields.isEmpty() ? "" : campaignFields + ",", creativeFields);
+        return CampaignJson.parse(json.replace('\'', '"')).offer();
+    }
+
+    Market add(String id, String cpm, String campaignFields, String creativeFields) {
+        return put(List.of(offer(id, cpm, campaignFields, creativeFields)));
+    }
+
+    Market put(List<Offer> offers) {
+        List<CampaignIndex.Entry<String>> entries = new ArrayList<>();
+        for (Offer offer : offers) {
+            slots.putIfAbsent(offer.id(), slots.size());
+            entries.add(new CampaignIndex.Entry<>(slots.get(offer.id()), offer.id(), offer));
+            fund(offer.id(), true);
+        }
+        index = index.with(entries);
+        return this;
+    }
+
+    void remove(String id) {
+        index = index.with(List.of(new CampaignIndex.Entry<>(slots.get(id), id, null)));
+    }
+
+    void fund(String id, boolean hasMoney) {
+        funded.set(slots.get(id), hasMoney);
+        fundedWords = funded.toLongArray();
+    }
+
+    /** The bidding campaigns' ids, or the reason for a no-bid, or "400: " and the problem. */
+    String answer(String request) {
+        return answer(request.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    String answer(byte[] body) {
+        if (!auctioneer.read(body, 0, body.length)) {
+            return "400: " + auctioneer.problem();
+        }
+        if (auctioneer.bid(index, exchange, now.toEpochMilli()) == 0) {
+            return auctioneer.noBidReason().name();
+        }
+        return String.join(" ", response().findValuesAsText("cid"));
+    }
+
+    String answer(String impFields, String requestFields) {
+        return answer(request(impFields, requestFields));
+    }
+
+    boolean bids(String impFields, String requestFields) {
+        String answer = answer(impFields, requestFields);
+        assertThat(answer).doesNotStartWith("400");
+        return answer.equals("c");
+    }
+
+    JsonNode response() {
+        return parse(auctioneer.response().toString());
+    }
+
+    JsonNode firstBid() {
+        return response().at("/seatbid/0/bid/0");
+    }
+
+    static JsonNode parse(String json) {
+        try {
+            return JSON.readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new AssertionError("not JSON: " + json, e);
+        }
+    }
+
+    static JsonNode json(String singleQuoted) {
+        return parse(singleQuoted.replace('\'', '"'));
+    }
+
+    @Override
+    public long[] fundedSlots() {
+        return fundedWords;
+    }
+
+    @Override
+    public boolean reserve(Bid<String> bid) {
+        asked.add(bid.campaign());
+        return !refusing.contains(bid.campaign()) && reservedNanos.add(bid.costNanos());
+    }
+
+    @Override
+    public void writeBidId(Bid<String> bid, JsonOutput out) {
+        out.raw('b').number(bid.position());
+    }
+
+    @Override
+    public void writeWinUrl(Bid<String> bid, JsonOutput out) {
+        out.raw("https://n.example/win?t=1&p=").raw(exchange.price().macro());
+    }
+
+    @Override
+    public void writeLossUrl(Bid<String> bid, JsonOutput out) {
+        out.raw("https://n.example/loss");
+    }
+
+    @Override
+    public void countMatches(String campaign, MatchOutcome outcome, int impressions) {
+        funnel.merge(campaign + " " + outcome, impressions, Integer::sum);
+    }
+}
