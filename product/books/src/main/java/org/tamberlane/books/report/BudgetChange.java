@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param day the first day to which it applied
  */
 public record BudgetChange(
-        long version, String actor, long wallMillis, LocalDate day, long dailyNanos, @Nullable Long totalNanos) {}
+        long version,
+        String actor,
+        long wallMillis,
+        LocalDate day,
+        long dailyNanos,
+        @Nullable Long totalNanos) {}

@@ -13,16 +13,21 @@ public record Totals(
     public static final Totals NONE = new Totals(0, 0, 0, 0, 0, 0);
 
     public long writtenOffNanos() {
-        return Math.addExact(aboveBidNanos, Math.addExact(afterLossNanos, afterWindowNanos));
+        return add(aboveBidNanos, add(afterLossNanos, afterWindowNanos));
     }
 
     public Totals plus(Totals other) {
         return new Totals(
-                Math.addExact(chargedNanos, other.chargedNanos),
-                Math.addExact(aboveBidNanos, other.aboveBidNanos),
-                Math.addExact(afterLossNanos, other.afterLossNanos),
-                Math.addExact(afterWindowNanos, other.afterWindowNanos),
+                add(chargedNanos, other.chargedNanos),
+                add(aboveBidNanos, other.aboveBidNanos),
+                add(afterLossNanos, other.afterLossNanos),
+                add(afterWindowNanos, other.afterWindowNanos),
                 wins + other.wins,
                 lateWins + other.lateWins);
+    }
+
+    /** An exchange may name any price, so write-offs stop at the largest amount instead of overflowing. */
+    private static long add(long nanos, long moreNanos) {
+        return nanos + Math.min(moreNanos, Long.MAX_VALUE - nanos);
     }
 }

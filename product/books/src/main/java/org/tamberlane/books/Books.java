@@ -1,0 +1,69 @@
+package org.tamberlane.books;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.report.Reports;
+import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.books.state.ShardState;
+
+/**
+ * One shard's replicated state machine: campaigns, budgets, leases and wins. Replicas that apply the same entries hold
+ * the same books. One thread owns an instance and all that it hands out, except a {@link Snapshot}.
+ *
+ * <p>A refusal is a {@link Result}. An exception from {@link #apply} means damaged input or a broken money invariant,
+ * and the replica must stop.
+ */
+public final class Books {
+    private final ShardState state;
+    private final Reports reports;
+
+    /** Empty books. */
+    public Books() {
+        this(new ShardState());
+    }
+
+    private Books(ShardState state) {
+        this.state = state;
+        this.reports = new Reports(state);
+    }
+
+    /** Reads what {@link Snapshot#writeTo} wrote, and no further. Damage ends in an {@link IOException}. */
+    public static Books read(InputStream in) throws IOException {
+        return new Books(ShardState.read(new SnapshotReader(in)));
+    }
+
+    /** Applies a log entry that {@link CommandCodec} wrote. */
+    public List<Result> apply(byte[] entry, Consumer<WinRow> winLog) {
+        return apply(CommandCodec.decode(entry), winLog);
+    }
+
+    /** Returns a result for each command, and hands each new win to {@code winLog}. */
+    public List<Result> apply(List<Command> commands, Consumer<WinRow> winLog) {
+        List<Result> results = new ArrayList<>(commands.size());
+        for (Command command : commands) {
+            results.add(state.apply(command, winLog));
+        }
+        return results;
+    }
+
+    /** The books as they are now, for any thread to write while this one goes on applying entries. */
+    public Snapshot capture() {
+        return state.capture();
+    }
+
+    public Reports reports() {
+        return reports;
+    }
+
+    /** The live state, for the leader and its pacer to read. */
+    public ShardState state() {
+        return state;
+    }
+}

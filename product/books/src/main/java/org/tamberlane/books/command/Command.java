@@ -1,0 +1,49 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Stops;
+
+/** One change to a shard's books. A log entry is a list of them. Each but {@link Restore} is harmless to repeat. */
+public sealed interface Command {
+    /** Advances ledger time, unless another step has moved it from {@code fromMillis} first. */
+    record Step(long fromMillis, long byMillis) implements Command {
+        public static final long LONGEST_MILLIS = 1_000;
+    }
+
+    /**
+     * One replica's wall time, which each logs every second.
+     *
+     * @param members the names of all the shard's replicas, a majority of which must pass a midnight
+     */
+    record WallTime(String replica, long wallMillis, List<String> members) implements Command {}
+
+    record Configure(BooksSettings settings) implements Command {}
+
+    /** Opens a lease. The answer goes to {@code peer}. */
+    record OpenLease(String peer, Open open) implements Command {}
+
+    /** Renews a lease, with the grants that the pacer proposes for it. The answer goes to {@code peer}. */
+    record Renew(String peer, Renewal renewal, List<Allotment> allotments) implements Command {}
+
+    /** Records wins and final losses. The receipts go to {@code peer}. */
+    record Settle(String peer, Notices notices) implements Command {}
+
+    /** Writes campaigns, each on its own merits. The result is {@link Result.Edited}. */
+    record Edit(String actor, List<CampaignWrite> writes) implements Command {}
+
+    /** Sets the stop switch. */
+    record SetStops(Stops stops) implements Command {}
+
+    /**
+     * Starts a new epoch on books that were read from a backup: ends every lease, stops bidding, and moves lease ids,
+     * feed sequences and ledger time past any that the lost entries can have used. The result is {@link
+     * Result.Restored}.
+     *
+     * @param wallMillis the time of the restore
+     */
+    record Restore(long wallMillis) implements Command {}
+}

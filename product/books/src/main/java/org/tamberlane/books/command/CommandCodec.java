@@ -1,0 +1,121 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** Log entries as bytes. */
+public final class CommandCodec {
+    private static final int FORMAT = 1;
+
+    /** The order is part of the format. */
+    private enum Type {
+        STEP,
+        WALL_TIME,
+        CONFIGURE,
+        OPEN_LEASE,
+        RENEW,
+        SETTLE,
+        EDIT,
+        SET_STOPS,
+        RESTORE
+    }
+
+    private static final Type[] TYPES = Type.values();
+
+    private CommandCodec() {}
+
+    public static byte[] encode(List<Command> commands) {
+        return new WireWriter()
+                .number(FORMAT)
+                .list(commands, CommandCodec::write)
+                .toBytes();
+    }
+
+    /** Throws {@link MalformedException} unless the bytes are exactly one entry. */
+    public static List<Command> decode(byte[] entry) {
+        var in = new WireReader(entry).expectVersion("log entry", FORMAT);
+        List<Command> commands;
+        try {
+            commands = in.list(CommandCodec::read);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("damaged log entry: " + e.getMessage());
+        }
+        if (!in.atEnd()) {
+            throw new MalformedException("bytes follow the log entry");
+        }
+        return commands;
+    }
+
+    private static void write(WireWriter out, Command command) {
+        switch (command) {
+            case Command.Step step ->
+                out.choice(Type.STEP).number(step.fromMillis()).number(step.byMillis());
+            case Command.WallTime time ->
+                out.choice(Type.WALL_TIME)
+                        .text(time.replica())
+                        .number(time.wallMillis())
+                        .list(time.members(), WireWriter::text);
+            case Command.Configure configure -> configure.settings().write(out.choice(Type.CONFIGURE));
+            case Command.OpenLease open ->
+                Wire.write(out.choice(Type.OPEN_LEASE).text(open.peer()), open.open());
+            case Command.Renew renew ->
+                Wire.write(out.choice(Type.RENEW).text(renew.peer()), renew.renewal())
+                        .list(renew.allotments(), CommandCodec::writeAllotment);
+            case Command.Settle settle -> Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices());
+            case Command.Edit edit ->
+                out.choice(Type.EDIT).text(edit.actor()).list(edit.writes(), CommandCodec::writeCampaign);
+            case Command.SetStops set -> Parts.writeStops(out.choice(Type.SET_STOPS), set.stops());
+            case Command.Restore restore -> out.choice(Type.RESTORE).number(restore.wallMillis());
+        }
+    }
+
+    private static Command read(WireReader in) {
+        return switch (in.choice(TYPES)) {
+            case STEP -> new Command.Step(in.amount(), in.amount());
+            case WALL_TIME -> new Command.WallTime(in.text(), in.number(), in.list(WireReader::text));
+            case CONFIGURE -> new Command.Configure(BooksSettings.read(in));
+            case OPEN_LEASE -> new Command.OpenLease(in.text(), readMessage(in, Open.class));
+            case RENEW ->
+                new Command.Renew(in.text(), readMessage(in, Renewal.class), in.list(CommandCodec::readAllotment));
+            case SETTLE -> new Command.Settle(in.text(), readMessage(in, Notices.class));
+            case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign));
+            case SET_STOPS -> new Command.SetStops(Parts.readStops(in));
+            case RESTORE -> new Command.Restore(in.amount());
+        };
+    }
+
+    private static <M extends Message> M readMessage(WireReader in, Class<M> type) {
+        Message message = Wire.read(in);
+        if (!type.isInstance(message)) {
+            throw new MalformedException("expected a message of type " + type.getSimpleName());
+        }
+        return type.cast(message);
+    }
+
+    private static void writeAllotment(WireWriter out, Allotment allotment) {
+        out.number(allotment.campaign()).number(allotment.generation());
+        out.number(allotment.grantedNanos()).number(allotment.ceilingNanos());
+    }
+
+    private static Allotment readAllotment(WireReader in) {
+        return new Allotment(in.index(), in.index(), in.number(), in.number());
+    }
+
+    private static void writeCampaign(WireWriter out, CampaignWrite write) {
+        out.bytes(CampaignCodec.encode(write.campaign())).number(write.basedOnVersion());
+    }
+
+    private static CampaignWrite readCampaign(WireReader in) {
+        return new CampaignWrite(CampaignCodec.decodeCampaign(in.bytes()), in.number());
+    }
+}

@@ -1,0 +1,21 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import org.tamberlane.escrow.message.Message;
+
+/** What applying one {@link Command} came to. */
+public sealed interface Result {
+    Result DONE = new Done();
+
+    /** There is nothing to tell. */
+    record Done() implements Result {}
+
+    /** A message for the leader to send. */
+    record Answer(String peer, Message message) implements Result {}
+
+    /** An outcome for each write, in order. */
+    record Edited(List<WriteOutcome> outcomes) implements Result {}
+
+    /** Whatever happened between these two wall times is missing from the books. */
+    record Restored(int epoch, long lostFromMillis, long lostToMillis) implements Result {}
+}

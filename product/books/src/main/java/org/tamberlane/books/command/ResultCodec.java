@@ -1,0 +1,57 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** Results as bytes, for a replica that forwarded an entry to the leader. */
+public final class ResultCodec {
+    private static final int FORMAT = 1;
+
+    /** The order is part of the format. */
+    private enum Type {
+        DONE,
+        ANSWER,
+        EDITED,
+        RESTORED
+    }
+
+    private ResultCodec() {}
+
+    public static byte[] encode(List<Result> results) {
+        return new WireWriter().number(FORMAT).list(results, ResultCodec::write).toBytes();
+    }
+
+    public static List<Result> decode(byte[] bytes) {
+        return new WireReader(bytes).expectVersion("result", FORMAT).list(ResultCodec::read);
+    }
+
+    private static void write(WireWriter out, Result result) {
+        switch (result) {
+            case Result.Done _ -> out.choice(Type.DONE);
+            case Result.Answer answer -> Wire.write(out.choice(Type.ANSWER).text(answer.peer()), answer.message());
+            case Result.Edited edited ->
+                out.choice(Type.EDITED)
+                        .list(
+                                edited.outcomes(),
+                                (item, outcome) -> item.choice(outcome.kind()).number(outcome.version()));
+            case Result.Restored restored ->
+                out.choice(Type.RESTORED)
+                        .number(restored.epoch())
+                        .number(restored.lostFromMillis())
+                        .number(restored.lostToMillis());
+        }
+    }
+
+    private static Result read(WireReader in) {
+        return switch (in.choice(Type.values())) {
+            case DONE -> Result.DONE;
+            case ANSWER -> new Result.Answer(in.text(), Wire.read(in));
+            case EDITED ->
+                new Result.Edited(
+                        in.list(item -> new WriteOutcome(item.choice(WriteOutcome.Kind.values()), item.amount())));
+            case RESTORED -> new Result.Restored(in.index(), in.amount(), in.amount());
+        };
+    }
+}

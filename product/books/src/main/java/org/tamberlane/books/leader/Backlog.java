@@ -1,0 +1,74 @@
+package org.tamberlane.books.leader;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Notice;
+
+/**
+ * The brokers' messages that wait for a log entry. It is bounded, and drops what does not fit, losses first: senders
+ * repeat whatever gets no answer.
+ */
+final class Backlog {
+    private static final int MOST_OPENS = 1_000;
+    private static final int MOST_NOTICES = 200_000;
+    private static final int MOST_NOTICES_BEFORE_SHEDDING_LOSSES = 50_000;
+
+    /** An entry is full at about this many reports, and as many notices. */
+    private static final int ITEMS_PER_ENTRY = 10_000;
+
+    private final List<Command.OpenLease> opens = new ArrayList<>();
+    private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
+    private final Deque<Command.Settle> batches = new ArrayDeque<>();
+    private int notices;
+
+    void add(String peer, Open open) {
+        if (opens.size() < MOST_OPENS) {
+            opens.add(new Command.OpenLease(peer, open));
+        }
+    }
+
+    /** A renewal repeats all that is unacknowledged, so only a lease's newest needs to be logged. */
+    void add(String peer, Renewal renewal) {
+        Command.Renew waiting = renewalByLease.get(renewal.lease());
+        if (waiting == null || waiting.renewal().sequence() < renewal.sequence()) {
+            renewalByLease.put(renewal.lease(), new Command.Renew(peer, renewal, List.of()));
+        }
+    }
+
+    void add(String peer, Notices batch) {
+        boolean onlyLosses = batch.notices().stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
+        if (notices < (onlyLosses ? MOST_NOTICES_BEFORE_SHEDDING_LOSSES : MOST_NOTICES)) {
+            batches.add(new Command.Settle(peer, batch));
+            notices += batch.notices().size();
+        }
+    }
+
+    boolean isEmpty() {
+        return opens.isEmpty() && renewalByLease.isEmpty() && batches.isEmpty();
+    }
+
+    /** Moves one entry's worth to a list. Notices come first, so that the money they free can be granted. */
+    void drainTo(List<Command> entry, UnaryOperator<Command.Renew> addGrants) {
+        entry.addAll(opens);
+        opens.clear();
+        for (int taken = 0; taken < ITEMS_PER_ENTRY && !batches.isEmpty(); ) {
+            Command.Settle batch = batches.remove();
+            entry.add(batch);
+            taken += batch.notices().notices().size();
+            notices -= batch.notices().notices().size();
+        }
+        for (int taken = 0; taken < ITEMS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
+            Command.Renew renew = addGrants.apply(renewalByLease.removeFirst());
+            entry.add(renew);
+            taken += renew.renewal().reports().size();
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package org.tamberlane.books.pacing;
+
+import java.util.List;
+import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.state.BrokerLease;
+import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.Message.Renewal;
+
+/**
+ * Decides, on the leader, which wants to meet. It only proposes: the books enforce the budgets, so a bad pacer can
+ * waste a budget but not overspend it. It may keep notes, which a new leader starts without.
+ */
+public interface Pacer {
+    /**
+     * Proposes the grants to commit with a renewal.
+     *
+     * @param state the applied state, which lacks this renewal and those still being committed
+     */
+    List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal);
+}

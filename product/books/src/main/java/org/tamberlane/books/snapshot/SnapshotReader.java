@@ -1,0 +1,30 @@
+package org.tamberlane.books.snapshot;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.tamberlane.escrow.wire.WireReader;
+
+/** Reads a {@link Snapshot}'s header and pages, checking each before it is parsed. */
+public final class SnapshotReader {
+    private final DataInputStream in;
+
+    /** Reads in small pieces, so the stream should be buffered. */
+    public SnapshotReader(InputStream stream) throws IOException {
+        in = new DataInputStream(stream);
+        int format = in.readInt();
+        if (format != Snapshot.FORMAT) {
+            throw new IOException("snapshot format " + format + " is unknown; this version reads " + Snapshot.FORMAT);
+        }
+    }
+
+    public WireReader next() throws IOException {
+        int length = in.readInt();
+        int checksum = in.readInt();
+        byte[] bytes = in.readNBytes(Math.max(0, length));
+        if (length <= 0 || bytes.length != length || Snapshot.checksum(bytes) != checksum) {
+            throw new IOException("the snapshot is damaged");
+        }
+        return new WireReader(bytes);
+    }
+}

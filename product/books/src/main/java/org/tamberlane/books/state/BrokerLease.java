@@ -1,0 +1,81 @@
+package org.tamberlane.books.state;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** A broker's lease on this shard. It is kept after it ends, until its accounts have settled. */
+public final class BrokerLease {
+    final Lease<LedgerAccount> lease;
+    private final String holder;
+    private final String region;
+    private final Set<LedgerAccount> wanting = new LinkedHashSet<>();
+
+    BrokerLease(Lease<LedgerAccount> lease, String holder, String region) {
+        this.lease = lease;
+        this.holder = holder;
+        this.region = region;
+    }
+
+    public long id() {
+        return lease.id();
+    }
+
+    public String holder() {
+        return holder;
+    }
+
+    public String region() {
+        return region;
+    }
+
+    public boolean hasEnded() {
+        return lease.hasEnded();
+    }
+
+    /** The ledger time of its last renewal. */
+    public long renewedMillis() {
+        return lease.renewedMillis();
+    }
+
+    public @Nullable LedgerAccount account(int campaign, int generation) {
+        return lease.account(campaign, generation);
+    }
+
+    public Collection<LedgerAccount> accounts() {
+        return lease.accounts();
+    }
+
+    /** The accounts that want more than they were granted. Their order differs between replicas. */
+    public Collection<LedgerAccount> wanting() {
+        return Collections.unmodifiableSet(wanting);
+    }
+
+    void noteWant(LedgerAccount account) {
+        if (account.unmetNanos() > 0) {
+            wanting.add(account);
+        } else {
+            wanting.remove(account);
+        }
+    }
+
+    void remove(LedgerAccount account) {
+        lease.remove(account);
+        wanting.remove(account);
+    }
+
+    void write(WireWriter out) {
+        out.number(id()).number(lease.renewedMillis()).number(lease.sequence()).number(lease.newestStampMillis());
+        out.flag(hasEnded()).text(holder).text(region);
+    }
+
+    static BrokerLease read(WireReader in) {
+        return new BrokerLease(
+                new Lease<>(in.amount(), in.amount(), in.amount(), in.amount(), in.flag()), in.text(), in.text());
+    }
+}

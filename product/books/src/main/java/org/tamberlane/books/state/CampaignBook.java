@@ -1,0 +1,198 @@
+package org.tamberlane.books.state;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.report.BudgetChange;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** One campaign's settings, days and accounts. All its money moves through {@link #move}, which keeps the invariant. */
+public final class CampaignBook extends Page {
+    /** The days that are not yet packed, oldest first. The last is today. */
+    private final List<Day> days = new ArrayList<>(2);
+
+    final List<LedgerAccount> accounts = new ArrayList<>(0);
+    final List<BudgetChange> budgetChanges = new ArrayList<>(1);
+    CampaignTerms terms;
+    Definition definition;
+    Listing listing;
+    long refusedNotices;
+    private byte[] packedDays = FinalDay.NONE_PACKED;
+    private long lifetimeChargedNanos;
+    private long lifetimeHeldNanos;
+
+    CampaignBook(CampaignTerms terms, Definition definition, Listing listing, List<Day> days) {
+        this.terms = terms;
+        this.definition = definition;
+        this.listing = listing;
+        this.days.addAll(days);
+    }
+
+    public int number() {
+        return listing.campaign();
+    }
+
+    public CampaignTerms terms() {
+        return terms;
+    }
+
+    public Listing listing() {
+        return listing;
+    }
+
+    /** Decodes the whole campaign. */
+    public Campaign campaign() {
+        return terms.toCampaign(CampaignCodec.decodeOffer(definition.offer()));
+    }
+
+    public Day today() {
+        return days.getLast();
+    }
+
+    /** Today, and the days before it that have not yet moved to {@link #finalDays}. */
+    public List<Day> recentDays() {
+        return Collections.unmodifiableList(days);
+    }
+
+    public List<FinalDay> finalDays() {
+        return FinalDay.unpack(packedDays);
+    }
+
+    /** The unsettled accounts of all generations and leases. */
+    public List<LedgerAccount> accounts() {
+        return Collections.unmodifiableList(accounts);
+    }
+
+    public List<BudgetChange> budgetChanges() {
+        return List.copyOf(budgetChanges);
+    }
+
+    public long lifetimeChargedNanos() {
+        return lifetimeChargedNanos;
+    }
+
+    public long lifetimeCommittedNanos() {
+        return lifetimeChargedNanos + lifetimeHeldNanos;
+    }
+
+    public long refusedNotices() {
+        return refusedNotices;
+    }
+
+    /** What a day's budget and the total budget both leave. */
+    public long freeNanos(Day day) {
+        return Math.max(
+                0, Math.min(day.budgetNanos - day.committedNanos(), terms.totalNanos() - lifetimeCommittedNanos()));
+    }
+
+    @Nullable
+    Day day(int epochDay) {
+        for (int i = days.size() - 1; i >= 0; i--) {
+            if (days.get(i).epochDay() == epochDay) {
+                return days.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Changes a day's charged and held money. Their sum may rise only within both budgets. */
+    void move(Day day, long chargedNanos, long heldNanos) {
+        if (chargedNanos + heldNanos > freeNanos(day) || chargedNanos < 0 || day.heldNanos + heldNanos < 0) {
+            throw new IllegalStateException(
+                    "campaign %s on %s: charging %d and holding %d more, with %d held and %d free"
+                            .formatted(terms.id(), day.date(), chargedNanos, heldNanos, day.heldNanos, freeNanos(day)));
+        }
+        day.chargedNanos += chargedNanos;
+        day.heldNanos += heldNanos;
+        lifetimeChargedNanos += chargedNanos;
+        lifetimeHeldNanos += heldNanos;
+    }
+
+    /**
+     * Starts a new day if today has ended, and says whether it did. If the campaign has moved to a zone in which
+     * today's date is not over, today runs on until it is.
+     */
+    boolean turnDay(long wallMillis, long lastStampMillis) {
+        Day ending = today();
+        if (wallMillis < ending.endMillis) {
+            return false;
+        }
+        Day next = Day.at(wallMillis, terms.zone(), terms.dailyNanos());
+        if (next.epochDay() <= ending.epochDay()) {
+            ending.endMillis = Day.startOf(ending.date().plusDays(1), terms.zone());
+            return false;
+        }
+        ending.lastStampMillis = lastStampMillis;
+        next.replan(wallMillis);
+        days.add(next);
+        return true;
+    }
+
+    /** Packs the days that are final, and forgets what is older than the history. */
+    void pack(long oldestStampMillis, int historyDays) {
+        LocalDate keepFrom = today().date().minusDays(historyDays);
+        while (days.getFirst().isFinal(oldestStampMillis) && !hasAccountOf(days.getFirst())) {
+            Day day = days.removeFirst();
+            if (day.hasWins()) {
+                packedDays = new FinalDay(day.date(), day.budgetNanos, day.totalsByExchange())
+                        .appendTo(packedDays, keepFrom);
+            }
+        }
+        while (budgetChanges.size() > 1 && budgetChanges.get(1).day().isBefore(keepFrom)) {
+            budgetChanges.removeFirst();
+        }
+    }
+
+    @Override
+    protected void write(WireWriter out) {
+        terms.write(out);
+        Parts.writeDefinition(out, definition);
+        Parts.writeListing(out, listing);
+        out.list(days, (item, day) -> day.write(item)).bytes(packedDays).list(budgetChanges, CampaignBook::writeChange);
+        out.number(lifetimeChargedNanos).number(lifetimeHeldNanos).number(refusedNotices);
+        out.list(accounts, (item, account) -> account.write(item));
+    }
+
+    static CampaignBook read(WireReader in, Leases leases) {
+        var book = new CampaignBook(
+                CampaignTerms.read(in), Parts.readDefinition(in), Parts.readListing(in), in.list(Day::read));
+        book.packedDays = in.bytes();
+        book.budgetChanges.addAll(in.list(CampaignBook::readChange));
+        book.lifetimeChargedNanos = in.amount();
+        book.lifetimeHeldNanos = in.amount();
+        book.refusedNotices = in.amount();
+        book.accounts.addAll(in.list(item -> LedgerAccount.read(item, book, leases)));
+        return book;
+    }
+
+    private boolean hasAccountOf(Day day) {
+        return accounts.stream().anyMatch(account -> account.day().epochDay() == day.epochDay());
+    }
+
+    private static void writeChange(WireWriter out, BudgetChange change) {
+        out.number(change.version()).text(change.actor()).number(change.wallMillis());
+        out.number(change.day().toEpochDay()).number(change.dailyNanos()).flag(change.totalNanos() != null);
+        if (change.totalNanos() != null) {
+            out.number(change.totalNanos());
+        }
+    }
+
+    private static BudgetChange readChange(WireReader in) {
+        return new BudgetChange(
+                in.amount(),
+                in.text(),
+                in.amount(),
+                LocalDate.ofEpochDay(in.number()),
+                in.amount(),
+                in.flag() ? in.amount() : null);
+    }
+}

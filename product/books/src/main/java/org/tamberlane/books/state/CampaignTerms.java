@@ -1,0 +1,88 @@
+package org.tamberlane.books.state;
+
+import java.time.ZoneId;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * The settings of a campaign that the books act on. The rest, which is most of its size, stays encoded in its offer.
+ *
+ * @param totalNanos {@link #UNLIMITED} if it has no total budget
+ * @param endMillis the first moment after its flight
+ */
+public record CampaignTerms(
+        String id,
+        String advertiser,
+        long version,
+        Campaign.Status status,
+        Campaign.Pacing pacing,
+        long dailyNanos,
+        long totalNanos,
+        long bidNanos,
+        ZoneId zone,
+        long startMillis,
+        long endMillis) {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
+    static CampaignTerms of(Campaign campaign, long version) {
+        Offer offer = campaign.offer();
+        return new CampaignTerms(
+                offer.id(),
+                campaign.advertiser(),
+                version,
+                campaign.status(),
+                campaign.pacing(),
+                campaign.dailyBudget().nanos(),
+                campaign.totalBudget() == null
+                        ? UNLIMITED
+                        : campaign.totalBudget().nanos(),
+                offer.bidCostNanos(),
+                offer.timeZone(),
+                offer.startTime() == null ? 0 : offer.startTime().toEpochMilli(),
+                offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli());
+    }
+
+    Campaign toCampaign(Offer offer) {
+        Money total = totalNanos == UNLIMITED ? null : new Money(totalNanos);
+        return new Campaign(offer, advertiser, status, new Money(dailyNanos), total, pacing, version);
+    }
+
+    /** No campaign is open before the wall time is known. */
+    boolean isOpenAt(long wallMillis) {
+        return status == Campaign.Status.ACTIVE
+                && wallMillis > 0
+                && wallMillis >= startMillis
+                && wallMillis < endMillis;
+    }
+
+    long nextFlightChangeAfter(long wallMillis) {
+        if (wallMillis < startMillis) {
+            return startMillis;
+        }
+        return wallMillis < endMillis ? endMillis : Long.MAX_VALUE;
+    }
+
+    void write(WireWriter out) {
+        out.text(id).text(advertiser).number(version).choice(status).choice(pacing);
+        out.number(dailyNanos).number(totalNanos).number(bidNanos);
+        out.text(zone.getId()).number(startMillis).number(endMillis);
+    }
+
+    static CampaignTerms read(WireReader in) {
+        return new CampaignTerms(
+                in.text(),
+                in.text(),
+                in.amount(),
+                in.choice(Campaign.Status.values()),
+                in.choice(Campaign.Pacing.values()),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                ZoneId.of(in.text()),
+                in.number(),
+                in.number());
+    }
+}

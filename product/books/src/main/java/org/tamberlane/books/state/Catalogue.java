@@ -1,0 +1,208 @@
+package org.tamberlane.books.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.report.BudgetChange;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Listing;
+
+/** A shard's campaigns: their edits, their days and flights, and the two feeds that tell holders about both. */
+final class Catalogue {
+    private final List<CampaignBook> byNumber = new ArrayList<>();
+    private final NavigableMap<String, CampaignBook> byId = new TreeMap<>();
+    private final Timeline timeline;
+    final Feed<Listing> listings = new Feed<>();
+    final Feed<Definition> definitions = new Feed<>();
+
+    /** For each campaign, the wall time of its next midnight or end of flight. A scan is quick, and rarely needed. */
+    private final LongArrayList wakeMillis = new LongArrayList();
+
+    private long earliestWakeMillis = Long.MAX_VALUE;
+
+    /** The last one given to a listing or a definition. */
+    long sequence;
+
+    Catalogue(Timeline timeline) {
+        this.timeline = timeline;
+    }
+
+    List<CampaignBook> all() {
+        return Collections.unmodifiableList(byNumber);
+    }
+
+    NavigableMap<String, CampaignBook> byId() {
+        return Collections.unmodifiableNavigableMap(byId);
+    }
+
+    @Nullable
+    CampaignBook get(int number) {
+        return number >= 0 && number < byNumber.size() ? byNumber.get(number) : null;
+    }
+
+    WriteOutcome write(String actor, CampaignWrite write) {
+        Campaign campaign = write.campaign();
+        CampaignBook book = byId.get(campaign.id());
+        long version = book == null ? CampaignWrite.ABSENT : book.terms.version();
+        byte[] offer = CampaignCodec.encode(campaign.offer());
+        if (book != null
+                && book.terms.equals(CampaignTerms.of(campaign, version))
+                && Arrays.equals(offer, book.definition.offer())) {
+            return new WriteOutcome(WriteOutcome.Kind.UNCHANGED, version);
+        }
+        if (write.basedOnVersion() != CampaignWrite.ANY_VERSION && write.basedOnVersion() != version) {
+            return new WriteOutcome(WriteOutcome.Kind.STALE, version);
+        }
+        CampaignTerms terms = CampaignTerms.of(campaign, version + 1);
+        if (book == null) {
+            create(actor, terms, offer);
+            return new WriteOutcome(WriteOutcome.Kind.CREATED, terms.version());
+        }
+        if (!book.terms.advertiser().equals(terms.advertiser())) {
+            return new WriteOutcome(WriteOutcome.Kind.ADVERTISER_CHANGED, version);
+        }
+        update(actor, book, terms, offer);
+        return new WriteOutcome(WriteOutcome.Kind.UPDATED, terms.version());
+    }
+
+    /** Turns the days, and starts and ends the flights, that the wall time has reached. */
+    void followWallTime() {
+        long now = timeline.wallMillis();
+        if (now < earliestWakeMillis) {
+            return;
+        }
+        earliestWakeMillis = Long.MAX_VALUE;
+        for (int number = 0; number < byNumber.size(); number++) {
+            if (wakeMillis.getLong(number) <= now) {
+                CampaignBook book = byNumber.get(number);
+                book.beforeChange();
+                boolean newDay = book.turnDay(now, timeline.stampMillis());
+                relist(book, newDay);
+                book.pack(timeline.oldestStampMillis(), timeline.settings().historyDays());
+            }
+            earliestWakeMillis = Math.min(earliestWakeMillis, wakeMillis.getLong(number));
+        }
+    }
+
+    /** Recalls every campaign and publishes it anew, under sequences above a floor. */
+    void republish(long sequenceFloor) {
+        sequence = Math.max(sequence, sequenceFloor);
+        for (CampaignBook book : byNumber) {
+            book.beforeChange();
+            define(book, book.definition.offer());
+            relist(book, true);
+        }
+    }
+
+    /** Takes the campaigns of a snapshot, in the order of their numbers. */
+    void load(List<CampaignBook> books) {
+        books.forEach(this::add);
+        books.stream()
+                .map(book -> book.listing)
+                .sorted(Comparator.comparingLong(Listing::sequence))
+                .forEach(listings::add);
+        books.stream()
+                .map(book -> book.definition)
+                .sorted(Comparator.comparingLong(Definition::sequence))
+                .forEach(definitions::add);
+    }
+
+    private void create(String actor, CampaignTerms terms, byte[] offer) {
+        long now = timeline.wallMillis();
+        Day day = Day.at(now, terms.zone(), terms.dailyNanos());
+        day.replan(now);
+        var definition = new Definition(++sequence, byNumber.size(), offer);
+        var listing = new Listing(
+                ++sequence,
+                byNumber.size(),
+                1,
+                day.epochDay(),
+                terms.isOpenAt(now),
+                definition.sequence(),
+                terms.bidNanos());
+        var book = new CampaignBook(terms, definition, listing, List.of(day));
+        add(book);
+        definitions.add(definition);
+        listings.add(listing);
+        recordBudgets(actor, book);
+    }
+
+    private void update(String actor, CampaignBook book, CampaignTerms terms, byte[] offer) {
+        book.beforeChange();
+        CampaignTerms before = book.terms;
+        Day today = book.today();
+        book.terms = terms;
+        today.budgetNanos = terms.dailyNanos();
+        if (terms.dailyNanos() != before.dailyNanos() || terms.totalNanos() != before.totalNanos()) {
+            recordBudgets(actor, book);
+            today.replan(timeline.wallMillis());
+        }
+        if (!Arrays.equals(offer, book.definition.offer())) {
+            define(book, offer);
+        }
+        boolean dailyCut = terms.dailyNanos() < Math.min(before.dailyNanos(), today.committedNanos());
+        boolean totalCut = terms.totalNanos() < Math.min(before.totalNanos(), book.lifetimeCommittedNanos());
+        relist(book, dailyCut || totalCut);
+    }
+
+    private void recordBudgets(String actor, CampaignBook book) {
+        CampaignTerms terms = book.terms;
+        Long total = terms.totalNanos() == CampaignTerms.UNLIMITED ? null : terms.totalNanos();
+        book.budgetChanges.add(new BudgetChange(
+                terms.version(), actor, timeline.wallMillis(), book.today().date(), terms.dailyNanos(), total));
+    }
+
+    private void define(CampaignBook book, byte[] offer) {
+        book.definition = new Definition(++sequence, book.number(), offer);
+        definitions.add(book.definition);
+    }
+
+    /** Publishes a campaign's listing if it has changed. A recall, or closing it, starts a new generation. */
+    private void relist(CampaignBook book, boolean recall) {
+        Listing before = book.listing;
+        boolean open = book.terms.isOpenAt(timeline.wallMillis());
+        boolean newGeneration = recall || (before.open() && !open);
+        if (newGeneration || open != before.open() || book.definition.sequence() != before.revision()) {
+            book.listing = new Listing(
+                    ++sequence,
+                    book.number(),
+                    before.generation() + (newGeneration ? 1 : 0),
+                    book.today().epochDay(),
+                    open,
+                    book.definition.sequence(),
+                    book.terms.bidNanos());
+            listings.add(book.listing);
+        }
+        if (open && !before.open()) {
+            book.today().replan(timeline.wallMillis());
+        }
+        if (newGeneration) {
+            List.copyOf(book.accounts).forEach(LedgerAccount::deleteIfSettled);
+        }
+        scheduleWake(book);
+    }
+
+    private void add(CampaignBook book) {
+        byNumber.add(book);
+        byId.put(book.terms.id(), book);
+        wakeMillis.add(0);
+        scheduleWake(book);
+    }
+
+    private void scheduleWake(CampaignBook book) {
+        long wake = Math.min(book.today().endMillis, book.terms.nextFlightChangeAfter(timeline.wallMillis()));
+        wakeMillis.set(book.number(), wake);
+        earliestWakeMillis = Math.min(earliestWakeMillis, wake);
+    }
+}

@@ -1,0 +1,199 @@
+package org.tamberlane.books.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.WinRow;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.report.Refusals;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Definitions;
+import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** All of a shard's state. Only {@link #apply} changes it; the rest of the public face is for reading. */
+public final class ShardState {
+    /** After a restore, ids count on from the wall time at rates that no shard reaches. */
+    private static final long LEASE_IDS_PER_SECOND = 64;
+
+    private static final long SEQUENCES_PER_MILLI = 1_000;
+
+    private final Timeline timeline = new Timeline();
+    private final Catalogue catalogue = new Catalogue(timeline);
+    private final Periods periods = new Periods(timeline);
+    private final Leases leases = new Leases(timeline, catalogue, periods);
+    private final Outcomes outcomes = new Outcomes(timeline, leases, periods);
+    private final List<Epoch> restores = new ArrayList<>();
+    private Stops stops = Stops.NONE;
+
+    /** A restore. Under an older lease than its first, a campaign number that the backup lacked meant another one. */
+    private record Epoch(long firstLease, int campaigns) {}
+
+    public Result apply(Command command, Consumer<WinRow> winLog) {
+        return switch (command) {
+            case Command.Step step -> {
+                if (step.fromMillis() == timeline.ledgerMillis()) {
+                    advance(Math.min(step.byMillis(), Command.Step.LONGEST_MILLIS));
+                }
+                yield Result.DONE;
+            }
+            case Command.WallTime time -> {
+                timeline.wallClock.report(time);
+                catalogue.followWallTime();
+                yield Result.DONE;
+            }
+            case Command.Configure configure -> {
+                timeline.configure(
+                        configure.settings(),
+                        leases.all().stream()
+                                .anyMatch(lease -> !lease.accounts().isEmpty()));
+                yield Result.DONE;
+            }
+            case Command.OpenLease open -> new Result.Answer(open.peer(), leases.add(open.open()));
+            case Command.Renew renew -> {
+                Message answer = leases.renew(renew.renewal(), renew.allotments(), stops);
+                yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
+            }
+            case Command.Settle settle -> new Result.Answer(settle.peer(), settle(settle.notices(), winLog));
+            case Command.Edit edit -> {
+                List<WriteOutcome> written = new ArrayList<>();
+                edit.writes().forEach(write -> written.add(catalogue.write(edit.actor(), write)));
+                yield new Result.Edited(written);
+            }
+            case Command.SetStops set -> {
+                stops = set.stops();
+                yield Result.DONE;
+            }
+            case Command.Restore restore -> restore(restore.wallMillis());
+        };
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    /** In the order of their numbers. */
+    public List<CampaignBook> campaigns() {
+        return catalogue.all();
+    }
+
+    public NavigableMap<String, CampaignBook> campaignsById() {
+        return catalogue.byId();
+    }
+
+    public @Nullable CampaignBook campaign(int number) {
+        return catalogue.get(number);
+    }
+
+    public Collection<BrokerLease> leases() {
+        return leases.all();
+    }
+
+    public @Nullable BrokerLease lease(long id) {
+        return leases.get(id);
+    }
+
+    public Definitions definitions(FetchDefinitions fetch) {
+        return Definitions.page(fetch, catalogue.definitions);
+    }
+
+    public Stops stops() {
+        return stops;
+    }
+
+    /** How many rows the win log has been handed, ever. */
+    public long winCount() {
+        return outcomes.wins();
+    }
+
+    public List<Refusals> refusals() {
+        return outcomes.refusals();
+    }
+
+    public Snapshot capture() {
+        var header = new WireWriter();
+        timeline.write(header);
+        header.number(catalogue.sequence);
+        leases.write(header);
+        outcomes.write(header);
+        Parts.writeStops(header, stops);
+        header.list(restores, (item, epoch) -> item.number(epoch.firstLease()).number(epoch.campaigns()));
+        List<Page> pages = new ArrayList<>(catalogue.all());
+        header.number(pages.size()).number(outcomes.won.addPagesTo(pages)).number(outcomes.lost.addPagesTo(pages));
+        return new Snapshot(header.toBytes(), pages);
+    }
+
+    public static ShardState read(SnapshotReader snapshot) throws IOException {
+        var state = new ShardState();
+        WireReader header = snapshot.next();
+        state.timeline.read(header);
+        state.catalogue.sequence = header.amount();
+        state.leases.read(header);
+        state.outcomes.read(header);
+        state.stops = Parts.readStops(header);
+        state.restores.addAll(header.list(item -> new Epoch(item.amount(), item.index())));
+        List<CampaignBook> books = new ArrayList<>();
+        for (int left = header.index(); left > 0; left--) {
+            CampaignBook book = CampaignBook.read(snapshot.next(), state.leases);
+            book.accounts.forEach(state.leases::load);
+            books.add(book);
+        }
+        state.catalogue.load(books);
+        state.outcomes.won.read(snapshot, header.index());
+        state.outcomes.lost.read(snapshot, header.index());
+        return state;
+    }
+
+    private void advance(long millis) {
+        timeline.advance(millis);
+        leases.expireOverdue();
+        periods.closeDue();
+        outcomes.forgetOld();
+    }
+
+    private Receipts settle(Notices batch, Consumer<WinRow> winLog) {
+        List<Receipt> receipts = new ArrayList<>(batch.notices().size());
+        for (Notice notice : batch.notices()) {
+            receipts.add(outcomes.record(notice, campaignOf(notice.bid()), winLog));
+        }
+        return new Receipts(batch.shard(), batch.batch(), receipts);
+    }
+
+    private @Nullable CampaignBook campaignOf(Bid bid) {
+        for (Epoch epoch : restores) {
+            if (bid.brokerLease() < epoch.firstLease() && bid.campaign() >= epoch.campaigns()) {
+                return null;
+            }
+        }
+        return catalogue.get(bid.campaign());
+    }
+
+    private Result restore(long wallMillis) {
+        long backupMillis = timeline.wallMillis();
+        long restoreMillis = Math.max(wallMillis, backupMillis);
+        long firstLease = leases.expireAll(restoreMillis * LEASE_IDS_PER_SECOND / 1000);
+        restores.add(new Epoch(firstLease, catalogue.all().size()));
+        catalogue.republish(restoreMillis * SEQUENCES_PER_MILLI);
+        stops = new Stops(true, stops.regions(), stops.exchanges());
+        // Ledger time never runs fast, so no lost entry took it further than this.
+        advance(restoreMillis - backupMillis);
+        return new Result.Restored(restores.size(), backupMillis, restoreMillis);
+    }
+}

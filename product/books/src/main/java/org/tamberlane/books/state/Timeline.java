@@ -1,0 +1,95 @@
+package org.tamberlane.books.state;
+
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * A shard's two clocks, and the two lines that trail ledger time: the periods that have closed, and the horizon.
+ * Nothing here goes back, whatever the settings become.
+ */
+public final class Timeline {
+    /** Stamps settle in periods of this length. */
+    public static final long PERIOD_MILLIS = 5_000;
+
+    /** Added to the win window for a notice to travel and commit. */
+    public static final long GRACE_MILLIS = 15_000;
+
+    final WallClock wallClock = new WallClock();
+    private BooksSettings settings = BooksSettings.DEFAULT;
+    private long ledgerMillis;
+    private long firstOpenPeriod;
+    private long oldestStampMillis;
+
+    /** After the window was shortened, no period closes before the bids made under the longer one are due. */
+    private long closeFromMillis;
+
+    Timeline() {}
+
+    public BooksSettings settings() {
+        return settings;
+    }
+
+    public long ledgerMillis() {
+        return ledgerMillis;
+    }
+
+    /** The replicas' median wall time; zero until a majority has reported. */
+    public long wallMillis() {
+        return wallClock.millis();
+    }
+
+    /** A win with an older stamp is past the horizon. */
+    public long oldestStampMillis() {
+        return oldestStampMillis;
+    }
+
+    /** The stamp of a permit given now. */
+    long stampMillis() {
+        return ledgerMillis + Terms.PERMIT_MILLIS;
+    }
+
+    static long periodOf(long stampMillis) {
+        return stampMillis / PERIOD_MILLIS;
+    }
+
+    long firstOpenPeriod() {
+        return firstOpenPeriod;
+    }
+
+    void advance(long millis) {
+        ledgerMillis += millis;
+        if (ledgerMillis >= closeFromMillis) {
+            firstOpenPeriod =
+                    Math.max(firstOpenPeriod, periodOf(ledgerMillis - settings.winWindowMillis() - GRACE_MILLIS));
+        }
+        long horizon = Math.min(ledgerMillis - settings.horizonMillis(), firstOpenPeriod * PERIOD_MILLIS);
+        oldestStampMillis = Math.max(oldestStampMillis, horizon);
+    }
+
+    void configure(BooksSettings changed, boolean bidsAreOpen) {
+        if (bidsAreOpen && changed.winWindowMillis() < settings.winWindowMillis()) {
+            closeFromMillis = Math.max(closeFromMillis, stampMillis() + settings.winWindowMillis() + GRACE_MILLIS);
+        }
+        settings = changed;
+    }
+
+    void write(WireWriter out) {
+        settings.write(out);
+        wallClock.write(out);
+        out.number(ledgerMillis)
+                .number(firstOpenPeriod)
+                .number(oldestStampMillis)
+                .number(closeFromMillis);
+    }
+
+    void read(WireReader in) {
+        settings = BooksSettings.read(in);
+        wallClock.read(in);
+        ledgerMillis = in.amount();
+        firstOpenPeriod = in.amount();
+        oldestStampMillis = in.amount();
+        closeFromMillis = in.amount();
+    }
+}
