@@ -1,0 +1,203 @@
+package org.tamberlane.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.tamberlane.cluster.relay.Route;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.command.Durations;
+import org.tamberlane.node.config.ExchangeConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.Yaml;
+import org.tamberlane.node.setup.Credentials;
+
+/** Lays out a new cluster in a folder: its nodes and ports, fleet file, credentials and plan. */
+final class Blueprint {
+    static final String FLEET_FILE = "fleet.yaml";
+
+    private static final String HOST = "127.0.0.1";
+    private static final int LEASE_SECONDS = 10;
+
+    /** A node, and the port that its exchanges or other nodes dial. */
+    private record Place(String name, Role role, int region, int httpPort, int servicePort, int raftPort) {}
+
+    private final Path dir;
+    private final ClusterSpec spec;
+    private final Ports ports = new Ports();
+    private final List<Place> places = new ArrayList<>();
+    private final List<Route> routes = new ArrayList<>();
+
+    private Blueprint(Path dir, ClusterSpec spec) {
+        this.dir = dir;
+        this.spec = spec;
+        for (int index = 0; index < spec.ledgers(); index++) {
+            place(Role.LEDGER, index % spec.regions(), index / spec.regions() + 1);
+        }
+        for (Role role : List.of(Role.BROKER, Role.BIDDER)) {
+            for (int region = 0; region < spec.regions(); region++) {
+                for (int number = 1; number <= (role == Role.BROKER ? spec.brokers() : spec.bidders()); number++) {
+                    place(role, region, number);
+                }
+            }
+        }
+    }
+
+    /** Writes everything but {@code cluster.json}, whose content it returns. */
+    static ClusterFile write(Path dir, ClusterSpec spec) throws IOException {
+        Blueprint blueprint = new Blueprint(dir, spec);
+        Yaml.write(dir.resolve(FLEET_FILE), blueprint.fleet());
+        Credentials.createMissing(FleetConfig.read(dir.resolve(FLEET_FILE)));
+        blueprint.plan().write(dir);
+        return blueprint.clusterFile(FleetConfig.read(dir.resolve(FLEET_FILE)));
+    }
+
+    /** The options of {@code cluster up} that give this shape. */
+    static Map<String, String> optionsOf(ClusterSpec spec) {
+        return Map.of(
+                "--regions", String.valueOf(spec.regions()),
+                "--bidders", String.valueOf(spec.bidders()),
+                "--brokers", String.valueOf(spec.brokers()),
+                "--ledgers", String.valueOf(spec.ledgers()),
+                "--shards", String.valueOf(spec.shards()),
+                "--bidder-threads", String.valueOf(spec.bidderThreads()),
+                "--rtt", spec.rtt().toString(),
+                "--win-window", Durations.format(spec.winWindow()),
+                "--horizon", Durations.format(spec.horizon()),
+                "--exchanges",
+                        spec.exchanges() == null
+                                ? ""
+                                : spec.exchanges().toAbsolutePath().normalize().toString());
+    }
+
+    private void place(Role role, int region, int number) {
+        String name = regionName(region) + "-" + role + "-" + number;
+        Place place = new Place(name, role, region, ports.take(), ports.take(), role == Role.LEDGER ? ports.take() : 0);
+        places.add(place);
+        if (role != Role.BIDDER) {
+            routeTo(region, place.servicePort());
+        }
+        if (role == Role.LEDGER) {
+            routeTo(region, place.raftPort());
+        }
+    }
+
+    private void routeTo(int region, int port) {
+        for (int from = 0; from < spec.regions(); from++) {
+            if (from != region) {
+                int roundTripMillis = spec.rtt().millisBetween(from, region, spec.regions());
+                routes.add(new Route(regionName(from), regionName(region), ports.take(), port, roundTripMillis));
+            }
+        }
+    }
+
+    private ObjectNode fleet() {
+        ObjectNode fleet = JsonNodeFactory.instance
+                .objectNode()
+                .put("version", 1)
+                .put("shards", spec.shards())
+                .put("win_window", Durations.format(spec.winWindow()))
+                .put("horizon", Durations.format(spec.horizon()))
+                .put("data_dir", "data");
+        fleet.putObject("tls")
+                .put("ca_file", "secrets/ca.pem")
+                .put("cert_file", "secrets/node.pem")
+                .put("key_file", "secrets/node.key");
+        fleet.putObject("signing")
+                .put("sign_with", 1)
+                .putArray("keys")
+                .addObject()
+                .put("id", 1)
+                .put("file", "secrets/signing-1");
+        fleet.putArray("admin_tokens")
+                .addObject()
+                .put("name", "admin")
+                .put("role", "admin")
+                .put("file", "secrets/admin-token");
+        fleet.putArray("exchanges").addAll(LocalExchanges.settings(spec.exchanges()));
+        fleet.putObject("bidders").put("threads", spec.bidderThreads());
+        for (Place place : places) {
+            if (place.role() != Role.BIDDER) {
+                ObjectNode node = fleet.withArray(place.role() + "s")
+                        .addObject()
+                        .put("name", place.name())
+                        .put("region", regionName(place.region()))
+                        .put("host", HOST)
+                        .put("http_port", place.httpPort())
+                        .put("link_port", place.servicePort());
+                if (place.role() == Role.LEDGER) {
+                    node.put("raft_port", place.raftPort());
+                }
+            }
+        }
+        for (String region : spec.regionNames()) {
+            Place firstBidder = places.stream()
+                    .filter(place -> place.role() == Role.BIDDER
+                            && regionName(place.region()).equals(region))
+                    .findFirst()
+                    .orElseThrow();
+            ObjectNode relayed = fleet.withArray("regions")
+                    .addObject()
+                    .put("name", region)
+                    .put("notice_url", url(firstBidder.servicePort()))
+                    .putObject("routes");
+            routes.stream()
+                    .filter(route -> route.from().equals(region))
+                    .forEach(route -> relayed.put(HOST + ":" + route.targetPort(), HOST + ":" + route.port()));
+        }
+        return fleet;
+    }
+
+    private Plan plan() {
+        Map<String, Plan.Launch> launches = new LinkedHashMap<>();
+        for (Place place : places) {
+            List<String> arguments = place.role() == Role.BIDDER
+                    ? List.of("--http-port=" + place.httpPort(), "--bid-port=" + place.servicePort())
+                    : List.of();
+            launches.put(
+                    place.name(), new Plan.Launch(arguments, spec.javaOptions().getOrDefault(place.role(), "")));
+        }
+        return new Plan(Plan.VERSION, optionsOf(spec), launches, ports.take(), routes);
+    }
+
+    private ClusterFile clusterFile(FleetConfig fleet) {
+        List<ClusterFile.Node> nodes = places.stream()
+                .map(place -> new ClusterFile.Node(
+                        place.name(),
+                        place.role().toString(),
+                        regionName(place.region()),
+                        0,
+                        fleet.dataDir().resolve(place.name()).toString(),
+                        url(place.httpPort()),
+                        place.role() == Role.LEDGER ? url(place.httpPort()) : null,
+                        place.role() == Role.BIDDER ? bidUrls(fleet, place.servicePort()) : null))
+                .toList();
+        String token = fleet.adminTokens().getFirst().secret().text();
+        return new ClusterFile(token, LEASE_SECONDS, spec.winWindow().toSeconds(), nodes);
+    }
+
+    private static Map<String, String> bidUrls(FleetConfig fleet, int port) {
+        Map<String, String> urls = new LinkedHashMap<>();
+        for (ExchangeConfig exchange : fleet.exchanges()) {
+            String key = URLEncoder.encode(exchange.keys().getFirst().text(), UTF_8);
+            urls.put(exchange.name(), url(port) + "/bid/" + exchange.name() + "?key=" + key);
+        }
+        return urls;
+    }
+
+    private String regionName(int region) {
+        return spec.regionNames().get(region);
+    }
+
+    private static String url(int port) {
+        return "http://" + HOST + ":" + port;
+    }
+}

@@ -1,0 +1,289 @@
+package org.tamberlane.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.command.UserError;
+
+/**
+ * A cluster on loopback, with a process for each node, started by the production commands. All that is known about it
+ * is in its folder, so any process can open it.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration READY_LIMIT = Duration.ofMinutes(3);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+    private static final int LOG_LINES_SHOWN = 15;
+
+    private final Path dir;
+    private final Plan plan;
+    private final RelayProcess relay;
+
+    private LocalCluster(Path dir) {
+        this.dir = dir;
+        this.plan = Plan.read(dir);
+        this.relay = new RelayProcess(dir, plan, logOf("relay"));
+    }
+
+    /** Starts a cluster and returns once it is ready. A folder that already holds one keeps its shape and its data. */
+    public static LocalCluster up(Path dir, ClusterSpec spec) {
+        if (!Files.exists(dir.resolve(ClusterFile.NAME))) {
+            Founder.found(dir, spec);
+        }
+        LocalCluster cluster = open(dir);
+        cluster.startAll();
+        return cluster;
+    }
+
+    public static LocalCluster open(Path dir) {
+        ClusterFile.read(dir);
+        try {
+            return new LocalCluster(dir.toRealPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    /** {@code cluster.json} as it is now. */
+    public ClusterFile file() {
+        return ClusterFile.read(dir);
+    }
+
+    public Path fleetFile() {
+        return dir.resolve(Blueprint.FLEET_FILE);
+    }
+
+    public Path logOf(String name) {
+        return dir.resolve("logs").resolve(name + ".log");
+    }
+
+    /** The node's process, if it is running. */
+    public Optional<ProcessHandle> process(String name) {
+        return processOf(file().node(name));
+    }
+
+    /** Starts a node on whatever its data folder holds, and does not wait for it. False if it was running. */
+    public synchronized boolean start(String name) {
+        try (FileChannel lock = FileChannel.open(
+                        dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            ClusterFile file = file();
+            ClusterFile.Node node = file.node(name);
+            relay.start();
+            if (processOf(node).isPresent()) {
+                return false;
+            }
+            long pid = Processes.start(argumentsOf(node), javaOptionsOf(node), logOf(name));
+            List<ClusterFile.Node> nodes = file.nodes().stream()
+                    .map(each -> each.equals(node) ? node.withPid(pid) : each)
+                    .toList();
+            new ClusterFile(file.adminToken(), file.leaseSeconds(), file.winWindowSeconds(), nodes).write(dir);
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sends SIGKILL, and waits for the process to end. */
+    public void kill(String name) {
+        killAll(List.of(file().node(name)));
+    }
+
+    /** Sends SIGTERM, and waits for the node to drain and exit. */
+    public void stop(String name) {
+        stopAll(List.of(file().node(name)));
+    }
+
+    public void pause(String name) {
+        Processes.signal(running(name), "STOP");
+    }
+
+    public void resume(String name) {
+        Processes.signal(running(name), "CONT");
+    }
+
+    public boolean isReady(String name) {
+        return Probe.whyNotReady(file().node(name)).isEmpty();
+    }
+
+    /** Waits until these nodes are ready, or all of them if none is named. */
+    public void awaitReady(String... names) {
+        ClusterFile file = file();
+        List<ClusterFile.Node> waiting = new ArrayList<>(
+                names.length == 0
+                        ? file.nodes()
+                        : List.of(names).stream().map(file::node).toList());
+        boolean ready = Processes.await(READY_LIMIT, () -> {
+            waiting.forEach(this::requireRunning);
+            // Asking one node at a time leaves a small machine's processors to the nodes.
+            while (!waiting.isEmpty() && Probe.whyNotReady(waiting.getFirst()).isEmpty()) {
+                waiting.removeFirst();
+            }
+            return waiting.isEmpty();
+        });
+        if (!ready) {
+            throw new UserError(
+                    "not ready after " + READY_LIMIT.toSeconds() + " s; the logs are in " + dir.resolve("logs")
+                            + waiting.stream()
+                                    .map(node -> "\n  " + node.name() + ": "
+                                            + Probe.whyNotReady(node).orElse("ready"))
+                                    .collect(Collectors.joining()));
+        }
+    }
+
+    /** Silently drops traffic between this region and all others, beside any region that is already cut off. */
+    public void partition(String region) {
+        List<String> regions = file().regions();
+        if (!regions.contains(region)) {
+            throw new UserError("there is no region named " + region + "; the regions are " + regions);
+        }
+        relay.partition(region);
+    }
+
+    public void heal() {
+        relay.heal();
+    }
+
+    public Set<String> partitioned() {
+        return relay.partitioned();
+    }
+
+    /** Stops every node and keeps the data. Bidders go first and the ledger last, so each can return what it holds. */
+    public void down() {
+        if (relay.isRunning()) {
+            relay.heal();
+        }
+        ClusterFile file = file();
+        for (String role : List.of("bidder", "broker", "ledger")) {
+            stopAll(file.withRole(role));
+        }
+        relay.kill();
+    }
+
+    /** Ends every process at once. For a cluster whose data is of no more use. */
+    public void killAll() {
+        killAll(file().nodes());
+        relay.kill();
+    }
+
+    /** Makes sure that the cluster does not outlive this process, even after Ctrl-C. */
+    public LocalCluster killOnExit() {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killIfPresent));
+        return this;
+    }
+
+    @Override
+    public void close() {
+        down();
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    /** If the cluster does not become ready, the nodes that this call started are ended again. */
+    private void startAll() {
+        List<ClusterFile.Node> stopped = file().nodes().stream()
+                .filter(node -> processOf(node).isEmpty())
+                .toList();
+        Runnable undo = stopped.size() == file().nodes().size()
+                ? this::killIfPresent
+                : () -> stopped.forEach(node -> kill(node.name()));
+        Thread onInterrupt = new Thread(undo);
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        try {
+            stopped.forEach(node -> start(node.name()));
+            awaitReady();
+        } catch (RuntimeException e) {
+            undo.run();
+            throw e;
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+        }
+    }
+
+    private synchronized void killIfPresent() {
+        if (Files.exists(dir.resolve(ClusterFile.NAME))) {
+            killAll();
+        }
+    }
+
+    private void stopAll(List<ClusterFile.Node> nodes) {
+        nodes.forEach(node -> processOf(node).ifPresent(process -> {
+            process.destroy();
+            Processes.signal(process, "CONT");
+        }));
+        if (!awaitExit(nodes)) {
+            killAll(nodes);
+        }
+    }
+
+    private void killAll(List<ClusterFile.Node> nodes) {
+        nodes.forEach(node -> processOf(node).ifPresent(ProcessHandle::destroyForcibly));
+        if (!awaitExit(nodes)) {
+            throw new UserError("some of these still run after SIGKILL: " + nodes);
+        }
+    }
+
+    private boolean awaitExit(List<ClusterFile.Node> nodes) {
+        return Processes.await(
+                STOP_LIMIT,
+                () -> nodes.stream().allMatch(node -> processOf(node).isEmpty()));
+    }
+
+    private void requireRunning(ClusterFile.Node node) {
+        // A process shows no arguments for the moment of an exec.
+        if (Processes.await(Duration.ofSeconds(1), () -> processOf(node).isPresent())) {
+            return;
+        }
+        try {
+            List<String> log = Files.exists(logOf(node.name())) ? Files.readAllLines(logOf(node.name())) : List.of();
+            throw new UserError(node.name() + " is not running. The end of " + logOf(node.name()) + ":\n"
+                    + String.join("\n", log.subList(Math.max(0, log.size() - LOG_LINES_SHOWN), log.size())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ProcessHandle running(String name) {
+        return process(name).orElseThrow(() -> new UserError(name + " is not running"));
+    }
+
+    private Optional<ProcessHandle> processOf(ClusterFile.Node node) {
+        return Processes.find(node.pid(), argumentsOf(node));
+    }
+
+    private List<String> argumentsOf(ClusterFile.Node node) {
+        List<String> arguments =
+                new ArrayList<>(List.of(node.role(), "--config", fleetFile().toString(), "--name", node.name()));
+        arguments.addAll(launchOf(node).arguments());
+        return arguments;
+    }
+
+    /** The nodes share one machine, so none may size its threads and heap as if the machine were its own. */
+    private String javaOptionsOf(ClusterFile.Node node) {
+        int processors = Runtime.getRuntime().availableProcessors();
+        return "-Xms64m -XX:ActiveProcessorCount=" + Math.min(processors, 4)
+                + (processors <= 4 ? " -XX:TieredStopAtLevel=1" : "")
+                + (node.role().equals("bidder") ? " -Xmx4g -XX:SoftMaxHeapSize=768m " : " ")
+                + launchOf(node).javaOptions();
+    }
+
+    private Plan.Launch launchOf(ClusterFile.Node node) {
+        return Objects.requireNonNull(plan.launches().get(node.name()));
+    }
+}

@@ -1,0 +1,46 @@
+package org.tamberlane.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.tamberlane.command.UserError;
+
+/**
+ * Hands out ports from blocks that nothing listens in. They lie below the kernel's range for outgoing connections,
+ * where a stopped node's port could be taken before the node came back.
+ */
+final class Ports {
+    private static final int LOWEST = 10_000;
+    private static final int BLOCKS = 280;
+    private static final int BLOCK_SIZE = 80;
+
+    private int block = ThreadLocalRandom.current().nextInt(BLOCKS);
+    private int blocksTried;
+    private int next;
+    private int end;
+
+    int take() {
+        while (next == end) {
+            if (blocksTried++ == BLOCKS) {
+                throw new UserError("this machine has too few free ports for the cluster");
+            }
+            block = (block + 1) % BLOCKS;
+            int first = LOWEST + block * BLOCK_SIZE;
+            if (IntStream.range(first, first + BLOCK_SIZE).allMatch(Ports::isFree)) {
+                next = first;
+                end = first + BLOCK_SIZE;
+            }
+        }
+        return next++;
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.tamberlane.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.tamberlane.command.UserError;
+
+/** Starts, finds and signals {@code tamberlane} processes that outlive this one. */
+final class Processes {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private Processes() {}
+
+    /** Runs the launcher on this process's own JDK and classes, and returns the pid. */
+    static long start(List<String> arguments, String javaOptions, Path log) {
+        List<String> command = new ArrayList<>();
+        if (Files.isExecutable(SETSID)) {
+            // In its own session, a node survives the terminal that started it.
+            command.add(SETSID.toString());
+        }
+        command.add(launcher().toString());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()));
+        Map<String, String> environment = builder.environment();
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("TAMBERLANE_CLASSPATH", System.getProperty("java.class.path"));
+        environment.merge("TAMBERLANE_JAVA_OPTS", javaOptions, (users, ours) -> ours + " " + users);
+        try {
+            Files.createDirectories(Objects.requireNonNull(log.getParent()));
+            return builder.start().pid();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The process, if it still runs with these arguments: a pid alone may be a zombie's, or have been reused. */
+    static Optional<ProcessHandle> find(long pid, List<String> arguments) {
+        String expected = String.join(" ", arguments);
+        return ProcessHandle.of(pid)
+                .filter(process -> process.info().commandLine().orElse("").endsWith(expected));
+    }
+
+    static void signal(ProcessHandle process, String signal) {
+        try {
+            Process kill = new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()).start();
+            if (kill.onExit().join().exitValue() != 0 && process.isAlive()) {
+                throw new UserError("cannot send SIG" + signal + " to process " + process.pid());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether the condition came true in time. */
+    static boolean await(Duration limit, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return true;
+    }
+
+    /** The launcher that started this process or, in a test, the one in the checkout around the working folder. */
+    private static Path launcher() {
+        String named = System.getProperty("tamberlane.launcher");
+        if (named != null) {
+            return Path.of(named);
+        }
+        for (Path folder = Path.of("").toAbsolutePath(); folder != null; folder = folder.getParent()) {
+            if (Files.isExecutable(folder.resolve("bin/tamberlane"))) {
+                return folder.resolve("bin/tamberlane");
+            }
+        }
+        throw new UserError("cannot find bin/tamberlane; set the property tamberlane.launcher to its path");
+    }
+}

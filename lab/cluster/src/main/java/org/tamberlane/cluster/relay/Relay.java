@@ -1,0 +1,71 @@
+package org.tamberlane.cluster.relay;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.tamberlane.command.UserError;
+
+/**
+ * A wide-area network in one thread, with no need for root. It delays TCP streams between regions, and can cut a region
+ * off. As with a real cut, neither end is told, and what was sent arrives after the cut heals.
+ */
+public final class Relay implements AutoCloseable {
+    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final Set<Connection> connections = new HashSet<>();
+    private volatile Set<String> cutOff = Set.of();
+
+    public Relay(List<Route> routes) {
+        routes.forEach(this::listen);
+    }
+
+    public Set<String> cutOff() {
+        return cutOff;
+    }
+
+    /** Once this returns, nothing more passes to or from these regions, and everything passes between the others. */
+    public void cutOff(Set<String> regions) {
+        loop.submit(() -> {
+                    cutOff = Set.copyOf(regions);
+                    List.copyOf(connections).forEach(Connection::wake);
+                })
+                .syncUninterruptibly();
+    }
+
+    private void listen(Route route) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel client) {
+                        connections.add(new Connection(client, route, () -> isCut(route), connections::remove));
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), route.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new UserError("cannot listen on port " + route.port() + ": "
+                    + bound.cause().getMessage());
+        }
+    }
+
+    private boolean isCut(Route route) {
+        return cutOff.contains(route.from()) || cutOff.contains(route.to());
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

@@ -1,0 +1,132 @@
+package org.tamberlane.node.setup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** A certificate and its private key. */
+record Identity(X509Certificate certificate, PrivateKey key) {
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
+    private static final Duration NODE_LIFE = Duration.ofDays(825);
+
+    static Identity newAuthority() throws IOException {
+        KeyPair keys = newKeys();
+        X500Principal name = new X500Principal("CN=Tamberlane fleet authority");
+        X509v3CertificateBuilder draft = draft(name, name, keys, AUTHORITY_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        return new Identity(sign(draft, keys.getPrivate()), keys.getPrivate());
+    }
+
+    /** Makes a node's identity, signed by this one. */
+    Identity issue(Collection<String> hosts) throws IOException {
+        KeyPair keys = newKeys();
+        GeneralName[] names = hosts.stream()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        X509v3CertificateBuilder draft = draft(
+                        certificate.getSubjectX500Principal(), new X500Principal("CN=Tamberlane node"), keys, NODE_LIFE)
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        return new Identity(sign(draft, key), keys.getPrivate());
+    }
+
+    static Identity read(Path certificateFile, Path keyFile) throws IOException {
+        try (InputStream certificate = Files.newInputStream(certificateFile);
+                PEMParser key = new PEMParser(Files.newBufferedReader(keyFile))) {
+            if (!(key.readObject() instanceof PrivateKeyInfo keyInfo)) {
+                throw new IOException(keyFile + " holds no unencrypted PKCS #8 key");
+            }
+            return new Identity(
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(certificate),
+                    new JcaPEMKeyConverter().getPrivateKey(keyInfo));
+        } catch (CertificateException e) {
+            throw new IOException(certificateFile + " holds no certificate", e);
+        }
+    }
+
+    String certificatePem() throws IOException {
+        return pem(certificate);
+    }
+
+    String keyPem() throws IOException {
+        return pem(new JcaPKCS8Generator(key, null));
+    }
+
+    @Override
+    public String toString() {
+        return certificate.getSubjectX500Principal().toString();
+    }
+
+    private static String pem(Object content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(content);
+        }
+        return text.toString();
+    }
+
+    private static KeyPair newKeys() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(256);
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Valid from well before now, so that a machine whose clock is behind can still join. */
+    private static X509v3CertificateBuilder draft(
+            X500Principal issuer, X500Principal subject, KeyPair keys, Duration life) {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                issuer,
+                new BigInteger(127, new SecureRandom()),
+                Date.from(now.minus(Duration.ofDays(30))),
+                Date.from(now.plus(life)),
+                subject,
+                keys.getPublic());
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey signer) throws IOException {
+        try {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)));
+        } catch (CertificateException | OperatorCreationException e) {
+            throw new IOException("cannot sign with the authority's key, which must be an EC key", e);
+        }
+    }
+}
