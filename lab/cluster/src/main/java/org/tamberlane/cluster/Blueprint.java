@@ -30,14 +30,12 @@ final class Blueprint {
     /** A node, and the port that its exchanges or other nodes dial. */
     private record Place(String name, Role role, int region, int httpPort, int servicePort, int raftPort) {}
 
-    private final Path dir;
     private final ClusterSpec spec;
     private final Ports ports = new Ports();
     private final List<Place> places = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
 
-    private Blueprint(Path dir, ClusterSpec spec) {
-        this.dir = dir;
+    private Blueprint(ClusterSpec spec) {
         this.spec = spec;
         for (int index = 0; index < spec.ledgers(); index++) {
             place(Role.LEDGER, index % spec.regions(), index / spec.regions() + 1);
@@ -53,7 +51,7 @@ final class Blueprint {
 
     /** Writes everything but {@code cluster.json}, whose content it returns. */
     static ClusterFile write(Path dir, ClusterSpec spec) throws IOException {
-        Blueprint blueprint = new Blueprint(dir, spec);
+        Blueprint blueprint = new Blueprint(spec);
         Yaml.write(dir.resolve(FLEET_FILE), blueprint.fleet());
         Credentials.createMissing(FleetConfig.read(dir.resolve(FLEET_FILE)));
         blueprint.plan().write(dir);
@@ -120,7 +118,7 @@ final class Blueprint {
         fleet.putArray("admin_tokens")
                 .addObject()
                 .put("name", "admin")
-                .put("role", "admin")
+                .put("role", "operate")
                 .put("file", "secrets/admin-token");
         fleet.putArray("exchanges").addAll(LocalExchanges.settings(spec.exchanges()));
         fleet.putObject("bidders").put("threads", spec.bidderThreads());

@@ -1,12 +1,19 @@
 package org.tamberlane.command;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +41,12 @@ public final class AdminOptions {
             description = "The admin token. Other users can see it in the process list, so prefer --token-file or "
                     + TOKEN_VARIABLE + ".")
     private @Nullable String token;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "PEM certificates to trust for an https --url, in place of the system's.")
+    private @Nullable Path caFile;
 
     /** The admin URLs to try, in order. Any of them serves every call. */
     public List<URI> urls() {
@@ -71,6 +84,30 @@ public final class AdminOptions {
             throw new UserError("--url needs a token: pass --token-file, or set " + TOKEN_VARIABLE);
         }
         return fromEnvironment.strip();
+    }
+
+    /** For an HTTP client that calls these URLs. */
+    public SSLContext sslContext() {
+        try {
+            if (caFile == null) {
+                return SSLContext.getDefault();
+            }
+            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+            trusted.load(null, null);
+            try (InputStream in = Files.newInputStream(caFile)) {
+                for (Certificate certificate :
+                        CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                    trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
+                }
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(trusted);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new UserError("cannot read --ca-file " + caFile + " as PEM certificates", e);
+        }
     }
 
     public ClusterDir dir() {

@@ -1,6 +1,8 @@
 package org.tamberlane.node;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,12 +13,15 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.node.config.NodeConfig;
+import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.LinkListener;
 import org.tamberlane.node.link.Links;
@@ -26,6 +31,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
+    private static final int ACCEPT_BACKLOG = 1024;
     private static final int CRASH_STATUS = 70;
 
     private final C self;
@@ -42,7 +48,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         this.config = new ConfigWatch(configFile, fleet, self.role());
         this.dataDirLock = lock(self.dataDir());
         this.links = new Links(fleet.tls());
-        this.http = bind(self.listenOn(self.httpPort()));
+        this.http = bind(self.listenOn(self.httpPort()), self.role() == Role.LEDGER ? fleet.adminHttps() : null);
         StatusPages.mount(http, readiness, metrics);
         NodeMetrics.register(metrics, self, readiness, config);
     }
@@ -158,11 +164,18 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
     }
 
-    private static HttpServer bind(Address address) {
+    private static HttpServer secureServer(HttpsFiles https) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(https.load()));
+        return server;
+    }
+
+    private static HttpServer bind(Address address, @Nullable HttpsFiles https) {
         // The JDK's server writes headers and body apart, which Nagle's algorithm would delay by 40 ms.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         try {
-            HttpServer server = HttpServer.create(address.resolve(), 1024);
+            HttpServer server = https == null ? HttpServer.create() : secureServer(https);
+            server.bind(address.resolve(), ACCEPT_BACKLOG);
             server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
             return server;
         } catch (IOException e) {

@@ -9,10 +9,10 @@ public record AdminToken(String name, Role role, Secret secret) {
     /** Each role may do all that the one before it may. */
     public enum Role {
         /** Reads campaigns, spend and wins. */
-        READER,
+        READ,
         /** Also changes campaigns. */
-        EDITOR,
+        WRITE,
         /** Also runs the fleet. */
-        ADMIN
+        OPERATE
     }
 }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
 
 /**
@@ -11,6 +12,8 @@ import org.tamberlane.command.UserError;
  *
  * @param horizon how long after its bid a notice is still taken
  * @param winRetention how long the win log keeps a win
+ * @param adminHttps if present, ledger nodes serve HTTPS in place of HTTP
+ * @param bidHttps if present, bidders serve HTTPS on their bid port
  * @param dataDir holds a folder for each node on the machine, under the node's name
  */
 public record FleetConfig(
@@ -20,6 +23,8 @@ public record FleetConfig(
         Duration winRetention,
         Path dataDir,
         TlsFiles tls,
+        @Nullable HttpsFiles adminHttps,
+        @Nullable HttpsFiles bidHttps,
         List<RegionConfig> regions,
         List<LedgerConfig> ledgers,
         List<BrokerConfig> brokers,

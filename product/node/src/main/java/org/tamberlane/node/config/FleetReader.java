@@ -37,6 +37,8 @@ final class FleetReader {
                 "listen",
                 "data_dir",
                 "tls",
+                "admin_https",
+                "bid_https",
                 "regions",
                 "ledgers",
                 "brokers",
@@ -60,6 +62,8 @@ final class FleetReader {
                 root.get("win_retention").or(Duration.ofDays(35), s -> s.duration("1h", "3650d")),
                 dataDir,
                 tls(root.get("tls")),
+                root.get("admin_https").optional(FleetReader::https),
+                root.get("bid_https").optional(FleetReader::https),
                 root.get("regions").list(this::region),
                 root.get("ledgers").list(this::ledger),
                 root.get("brokers").list(this::broker),
@@ -80,6 +84,14 @@ final class FleetReader {
                 tls.get("ca_file").file(),
                 tls.get("cert_file").file(),
                 tls.get("key_file").file());
+    }
+
+    private static HttpsFiles https(Setting https) {
+        https.allowing("cert_file", "key_file");
+        return new HttpsFiles(
+                https.path(),
+                https.get("cert_file").file(),
+                https.get("key_file").file());
     }
 
     private RegionConfig region(Setting region) {

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
@@ -34,6 +35,14 @@ final class FleetCheck {
     static List<String> errors(FleetConfig fleet, Collection<Role> roles) {
         List<Runnable> checks = new ArrayList<>(List.<Runnable>of(() -> checkTls(fleet.tls())));
         for (Role role : roles) {
+            HttpsFiles https = switch (role) {
+                case LEDGER -> fleet.adminHttps();
+                case BROKER -> null;
+                case BIDDER -> fleet.bidHttps();
+            };
+            if (https != null) {
+                checks.add(https::load);
+            }
             for (Secret secret : fleet.secretsOf(role)) {
                 checks.add(secret::text);
             }

@@ -1,0 +1,107 @@
+package org.tamberlane.broker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.Service;
+import org.tamberlane.node.config.BrokerConfig;
+import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.link.Dialer;
+
+/** Gives a {@link Broker} its links and its clock. Only the links' thread touches it. */
+final class BrokerService implements Service {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerService.class);
+    private static final long TICK_MILLIS = 10;
+    private static final long DRAIN_LIMIT_MILLIS = 10_000;
+
+    private final Node<BrokerConfig> node;
+    private final ScheduledExecutorService thread;
+    private final Peers ledgers;
+    private final Peers bidders;
+    private final Broker broker;
+    private final Map<LedgerConfig, Dialer> dialers = new HashMap<>();
+    private final CountDownLatch drained = new CountDownLatch(1);
+    private volatile boolean ready;
+    private volatile int bidderLeases;
+
+    private BrokerService(Node<BrokerConfig> node) {
+        this.node = node;
+        this.thread = node.links().thread();
+        Traffic traffic = new Traffic(node.metrics());
+        this.ledgers = new Peers("ledger", traffic);
+        this.bidders = new Peers("bidder", traffic);
+        BrokerConfig self = node.self();
+        // Its nonces must differ from those of every earlier start.
+        SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        this.broker = new Broker(
+                self.name(), self.region(), node.fleet().shards(), ledgers, bidders, random, System.nanoTime());
+    }
+
+    static BrokerService start(Node<BrokerConfig> node) {
+        BrokerService service = new BrokerService(node);
+        service.open();
+        return service;
+    }
+
+    private void open() {
+        node.readiness()
+                .add(
+                        "leases",
+                        () -> ready ? Optional.empty() : Optional.of("no permit from the ledger for some shard"));
+        GaugeWithCallback.builder()
+                .name("tamberlane_broker_bidder_leases")
+                .help("Live leases that bidders hold from this broker, over all shards.")
+                .callback(gauge -> gauge.call(bidderLeases))
+                .register(node.metrics());
+        node.links().listen(node.self().listenOn(node.self().linkPort()), bidders.accepting(broker::fromBidder));
+        dial(node.fleet().ledgers());
+        node.onReload(fleet -> dial(fleet.ledgers()));
+        var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);
+    }
+
+    /** Follows the fleet file, so that a ledger node can be replaced without restarting the brokers. */
+    private void dial(List<LedgerConfig> wanted) {
+        for (LedgerConfig known : List.copyOf(dialers.keySet())) {
+            if (!wanted.contains(known)) {
+                Optional.ofNullable(dialers.remove(known)).ifPresent(Dialer::close);
+            }
+        }
+        for (LedgerConfig ledger : wanted) {
+            dialers.computeIfAbsent(
+                    ledger, _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
+        }
+    }
+
+    private void tick() {
+        long nowNanos = System.nanoTime();
+        broker.tick(nowNanos);
+        bidderLeases = broker.bidderLeases();
+        if (ready != broker.isReady(nowNanos)) {
+            ready = !ready;
+            LOG.info(ready ? "Holding a permit for every shard" : "No longer taking on bidders");
+        }
+        if (node.readiness().isDraining() && broker.isDrained()) {
+            drained.countDown();
+        }
+    }
+
+    @Override
+    public void drain() throws InterruptedException {
+        thread.execute(() -> Peers.orCrash(() -> broker.drain(System.nanoTime())));
+        if (!drained.await(DRAIN_LIMIT_MILLIS, MILLISECONDS)) {
+            LOG.warn("The ledger did not take back every lease; their money returns after they expire");
+        }
+    }
+}
