@@ -177,7 +177,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
 
     private void write(Answer answer, boolean last) {
         if (channel.isActive()) {
-            channel.write(answer.encode(last), channel.voidPromise());
+            channel.write(answer.encode(channel.alloc(), last), channel.voidPromise());
             unflushed = true;
         }
     }

@@ -3,22 +3,23 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.regex.Pattern;
 
-/** A response without a body, encoded once. Keep instances in constants: their memory is never released. */
+/** A response without a body, encoded once. */
 public final class Answer {
     public static final Answer CONTINUE = new Answer(100, "Continue", "");
     public static final Answer NO_CONTENT = new Answer(204, "No Content", "");
 
-    private final int status;
-    private final ByteBuf keepingAlive;
-    private final ByteBuf closing;
+    private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
+
+    private final byte[] keepingAlive;
+    private final byte[] closing;
 
     private Answer(int status, String phrase, String headers) {
-        this.status = status;
         String head = "HTTP/1.1 " + status + " " + phrase + "\r\n" + headers;
-        keepingAlive = constant(head + "\r\n");
-        closing = constant(head + "Connection: close\r\n\r\n");
+        keepingAlive = (head + "\r\n").getBytes(US_ASCII);
+        closing = (head + "Connection: close\r\n\r\n").getBytes(US_ASCII);
     }
 
     /** An error whose cause travels in a header, because OpenRTB wants error bodies empty. */
@@ -28,20 +29,21 @@ public final class Answer {
             case 503 -> "Retry-After: 1\r\n";
             default -> "";
         };
-        return new Answer(status, phrase(status), "Content-Length: 0\r\nTamberlane-Error: " + cause + "\r\n" + extra);
+        return new Answer(
+                status,
+                phrase(status),
+                "Content-Length: 0\r\nTamberlane-Error: "
+                        + UNPRINTABLE.matcher(cause).replaceAll("?") + "\r\n" + extra);
     }
 
     public static Answer methodNotAllowed(String allowed) {
         return new Answer(405, "Method Not Allowed", "Content-Length: 0\r\nAllow: " + allowed + "\r\n");
     }
 
-    public int status() {
-        return status;
-    }
-
     /** The response's bytes; {@code last} announces that the connection closes after it. */
-    public ByteBuf encode(boolean last) {
-        return (last ? closing : keepingAlive).duplicate();
+    public ByteBuf encode(ByteBufAllocator allocator, boolean last) {
+        byte[] bytes = last ? closing : keepingAlive;
+        return allocator.directBuffer(bytes.length).writeBytes(bytes);
     }
 
     private static String phrase(int status) {
@@ -58,9 +60,5 @@ public final class Answer {
             case 503 -> "Service Unavailable";
             default -> throw new IllegalArgumentException("no reason phrase for status " + status);
         };
-    }
-
-    private static ByteBuf constant(String text) {
-        return Unpooled.unreleasableBuffer(Unpooled.directBuffer(text.length()).writeBytes(text.getBytes(US_ASCII)));
     }
 }

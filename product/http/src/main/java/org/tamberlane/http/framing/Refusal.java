@@ -10,7 +10,7 @@ public enum Refusal {
     UNKNOWN_TRANSFER_ENCODING(501, "the only Transfer-Encoding is chunked"),
     OUT_OF_BUFFERS(503, "too many unfinished requests");
 
-    @SuppressWarnings("ImmutableEnumChecker") // Its buffers are only ever duplicated.
+    @SuppressWarnings("ImmutableEnumChecker") // An answer never changes.
     private final Answer answer;
 
     Refusal(int status, String cause) {

@@ -1,0 +1,139 @@
+package org.tamberlane.bidder;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.auction.Auctioneer;
+import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.bid.BidderParts;
+import org.tamberlane.bidder.bid.Catalog;
+import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.NoticeDesk;
+import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.command.UserError;
+import org.tamberlane.http.HttpListener;
+import org.tamberlane.http.ListenerSettings;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.Service;
+import org.tamberlane.node.config.BidderConfig;
+
+/** The bidder process: how its parts are wired, when it is ready, and how it stops. */
+final class Bidder implements Service {
+    private static final Logger LOG = LoggerFactory.getLogger(Bidder.class);
+    /** For a load balancer to see that the bidder is unready. */
+    private static final Duration DRAIN_NOTICE = Duration.ofSeconds(1);
+    /** Longer than a notice waits before it is spooled. */
+    private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
+
+    private final Catalog catalog;
+    private final Uplink uplink;
+    private final HttpListener listener;
+    private volatile Settings settings;
+    private volatile boolean loaded;
+
+    Bidder(Node<BidderConfig> node) throws IOException {
+        String region = node.self().region();
+        settings = Settings.of(node.fleet(), region);
+        node.onReload(fleet -> settings = Settings.of(fleet, region));
+        Thread.Builder indexer =
+                Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
+        catalog = new Catalog(node.fleet().shards(), indexer::start);
+        uplink = new Uplink(node, catalog::listenerFor);
+        var parts = new BidderParts(region, node.fleet().winWindow(), catalog, uplink.wallets(), (_, _, _) -> {});
+        var meters = new Meters(node.metrics());
+        var threads = new AtomicInteger();
+        try {
+            listener = HttpListener.start(
+                    listenerSettings(node),
+                    _ -> new Router(
+                            () -> settings, new BidEndpoint(parts, threads.getAndIncrement()), uplink.desks(), meters));
+        } catch (IOException e) {
+            throw new UserError("bidders.bid_port: " + e.getMessage(), e);
+        }
+        node.readiness().add("bids", this::whyNoBids);
+        node.readiness().add("notices", this::whyNoNotices);
+        addGauges(meters);
+        LOG.info(
+                "Taking bid requests on {}; deadlines are enforced by {}",
+                node.self().listenOn(listener.address().getPort()),
+                listener.isKernelGuarded() ? "the kernel (io_uring)" : "a last look at the clock (no io_uring)");
+    }
+
+    private static ListenerSettings listenerSettings(Node<BidderConfig> node) {
+        BidderConfig self = node.self();
+        return new ListenerSettings(
+                self.listenOn(self.bidPort()).resolve(),
+                null,
+                self.threads(),
+                Auctioneer.MAX_BODY_BYTES,
+                Duration.ofMinutes(2),
+                true);
+    }
+
+    private Optional<String> whyNoBids() {
+        if (uplink.shardsWithPermit() == 0) {
+            return Optional.of("no permit from the ledger");
+        }
+        // Once loaded, it stays ready through edits, and through the outage of some shards.
+        if (uplink.isUpToDate() && catalog.isIndexed()) {
+            loaded = true;
+        }
+        return loaded ? Optional.empty() : Optional.of("loading campaigns");
+    }
+
+    private Optional<String> whyNoNotices() {
+        if (uplink.shardsWithPermit() < uplink.wallets().size()) {
+            return Optional.of("out of touch with the ledger");
+        }
+        return uplink.desks().stream().anyMatch(NoticeDesk::isOverloaded)
+                ? Optional.of("too many notices await the ledger")
+                : Optional.empty();
+    }
+
+    private void addGauges(Meters meters) {
+        meters.gauge("connections", "Open connections to the bid address.", listener::connections);
+        meters.gauge(
+                "campaigns", "Campaigns in the index.", () -> catalog.index().size());
+        meters.gauge("shards_with_permit", "Shards that this bidder may bid for now.", uplink::shardsWithPermit);
+        meters.gauge("kernel_guard", "1 if the kernel enforces deadlines.", () -> listener.isKernelGuarded() ? 1 : 0);
+        meters.gauge("notices_in_memory", "Notices neither committed nor spooled.", this::noticesInMemory);
+        meters.gauge("spool_bytes", "Wins on this bidder's disk that await the ledger.", () -> (double) spoolBytes());
+    }
+
+    @Override
+    public void drain() throws InterruptedException, IOException {
+        Thread.sleep(DRAIN_NOTICE);
+        listener.drain();
+        uplink.returnLeases();
+        await(() -> uplink.hasReturnedLeases() && noticesInMemory() == 0 && spoolBytes() == 0);
+        listener.close();
+        await(() -> noticesInMemory() == 0);
+        if (noticesInMemory() > 0) {
+            LOG.error("Stopping with {} notices that are neither committed nor on disk", noticesInMemory());
+        }
+        if (spoolBytes() > 0) {
+            LOG.warn("Uncommitted wins remain in the data folder; start a bidder on it to forward them");
+        }
+        uplink.close();
+    }
+
+    private static void await(BooleanSupplier done) throws InterruptedException {
+        long limitNanos = System.nanoTime() + DRAIN_STEP_LIMIT.toNanos();
+        while (!done.getAsBoolean() && System.nanoTime() - limitNanos < 0) {
+            Thread.sleep(10);
+        }
+    }
+
+    private int noticesInMemory() {
+        return uplink.desks().stream().mapToInt(NoticeDesk::noticesInMemory).sum();
+    }
+
+    private long spoolBytes() {
+        return uplink.desks().stream().mapToLong(NoticeDesk::spoolBytes).sum();
+    }
+}

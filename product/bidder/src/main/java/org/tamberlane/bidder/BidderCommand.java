@@ -1,0 +1,24 @@
+package org.tamberlane.bidder;
+
+import java.util.concurrent.Callable;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.node.BidderOptions;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.NodeOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "bidder", description = "Runs a bidder in the foreground.")
+public final class BidderCommand implements Subcommand, Callable<Integer> {
+    @Mixin
+    private NodeOptions node;
+
+    @Mixin
+    private BidderOptions bidder;
+
+    @Override
+    public Integer call() throws Exception {
+        Node.run(node, bidder::resolve, Bidder::new);
+        return 0;
+    }
+}

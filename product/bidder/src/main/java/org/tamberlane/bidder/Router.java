@@ -1,0 +1,101 @@
+package org.tamberlane.bidder;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.metrics.ExchangeMeters;
+import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.NoticeDesk;
+import org.tamberlane.bidder.notice.NoticeOutcome;
+import org.tamberlane.bidder.notice.NoticeUrls;
+import org.tamberlane.bidder.notice.NoticeUrls.Reading;
+import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.http.RequestHandler;
+import org.tamberlane.http.Responder;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.Request;
+
+/** Serves the bid address on one thread: admits bid requests by their key, and notices by their token. */
+final class Router implements RequestHandler {
+    private static final Answer NOT_FOUND = Answer.error(404, "bid requests go to /bid/EXCHANGE");
+    private static final Answer NO_SUCH_EXCHANGE = Answer.error(404, "no exchange has that name");
+    private static final Answer WRONG_KEY = Answer.error(401, "the key is missing or wrong");
+    private static final Answer ONLY_POST = Answer.methodNotAllowed("POST");
+    private static final Answer ONLY_GET_OR_POST = Answer.methodNotAllowed("GET, POST");
+
+    private final Supplier<Settings> latestSettings;
+    private final BidEndpoint bids;
+    private final List<NoticeDesk> desksByShard;
+    private final Meters meters;
+    private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
+    private Settings settings;
+    private NoticeUrls urls;
+
+    Router(Supplier<Settings> latestSettings, BidEndpoint bids, List<NoticeDesk> desksByShard, Meters meters) {
+        this.latestSettings = latestSettings;
+        this.bids = bids;
+        this.desksByShard = desksByShard;
+        this.meters = meters;
+        settings = latestSettings.get();
+        urls = new NoticeUrls(settings);
+        settings.exchangesByName().keySet().forEach(this::metersFor);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void handle(Request request, Responder responder) throws RefusedException {
+        if (latestSettings.get() != settings) {
+            settings = latestSettings.get();
+            urls = new NoticeUrls(settings);
+        }
+        Target target = Target.parse(request.target());
+        switch (target.kind()) {
+            case "bid" -> bid(target, request, responder);
+            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(target, request, responder);
+            default -> responder.send(NOT_FOUND);
+        }
+    }
+
+    private void bid(Target target, Request request, Responder responder) throws RefusedException {
+        Exchange exchange = settings.exchangesByName().get(target.name());
+        if (exchange == null) {
+            responder.send(NO_SUCH_EXCHANGE);
+        } else if (!exchange.admits(target.parameter("key"), request)) {
+            metersFor(exchange.name()).countUnauthorized();
+            responder.send(WRONG_KEY);
+        } else if (request.method() != Request.Method.POST) {
+            responder.send(ONLY_POST);
+        } else if (!responder.postponeIfBehind()) {
+            bids.handle(request, responder, exchange, urls, metersFor(exchange.name()));
+        }
+    }
+
+    private void notice(Target target, Request request, Responder responder) {
+        if (request.method() == Request.Method.OTHER) {
+            responder.send(ONLY_GET_OR_POST);
+            return;
+        }
+        Reading reading = urls.read(target, System.currentTimeMillis());
+        if (reading instanceof Reading.Settle(var notice) && notice.bid().shard() < desksByShard.size()) {
+            Consumer<Answer> later = responder.defer();
+            desksByShard.get(notice.bid().shard()).submit(notice, outcome -> answer(target, outcome, later));
+        } else {
+            boolean ours = reading == Reading.Nothing.NOT_BILLABLE;
+            answer(target, ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS, responder::send);
+        }
+    }
+
+    private void answer(Target target, NoticeOutcome outcome, Consumer<Answer> client) {
+        meters.countNotice(target.kind(), outcome);
+        client.accept(outcome.answer());
+    }
+
+    private ExchangeMeters metersFor(String exchange) {
+        return metersByExchange.computeIfAbsent(exchange, meters::forExchange);
+    }
+}

@@ -1,0 +1,99 @@
+package org.tamberlane.bidder.bid;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
+import org.tamberlane.auction.Auctioneer;
+import org.tamberlane.bidder.metrics.Decline;
+import org.tamberlane.bidder.metrics.ExchangeMeters;
+import org.tamberlane.bidder.notice.NoticeUrls;
+import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.http.Responder;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.Request;
+
+/** Answers one thread's bid requests, once their key has been checked. */
+public final class BidEndpoint {
+    private final BidderParts parts;
+    private final Reservations reservations;
+    private final Auctioneer<Listed> auctioneer;
+
+    /** {@code thread} must be unique among the endpoints that share these parts: it is part of each bid's id. */
+    public BidEndpoint(BidderParts parts, int thread) {
+        this.parts = parts;
+        reservations = new Reservations(parts, thread);
+        auctioneer = new Auctioneer<>(
+                reservations,
+                Math.toIntExact(parts.winWindow().toSeconds()),
+                ThreadLocalRandom.current().nextLong());
+    }
+
+    public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
+            throws RefusedException {
+        long startNanos = System.nanoTime();
+        // Shedding at half the usual time leaves the other half for the rest of the queue.
+        if (responder.backlogNanos(startNanos)
+                > exchange.budgetNanos(exchange.auction().defaultTmaxMillis()) / 2) {
+            decline(Decline.OVERLOAD, responder, meters);
+        } else if (read(request, meters)) {
+            auction(responder, exchange, urls, meters);
+        } else {
+            meters.countMalformed();
+            responder.send(Answer.error(400, auctioneer.problem()));
+        }
+        meters.observe(responder.arrivalNanos(), System.nanoTime());
+    }
+
+    private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
+        try {
+            ByteBuffer body = request.body();
+            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
+        } catch (RefusedException e) {
+            meters.countMalformed();
+            throw e;
+        }
+    }
+
+    private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
+        long nowNanos = System.nanoTime();
+        long deadlineNanos = responder.arrivalNanos() + exchange.budgetNanos(auctioneer.tmaxMillis(exchange.auction()));
+        if (nowNanos - deadlineNanos >= 0) {
+            decline(Decline.DEADLINE, responder, meters);
+            return;
+        }
+        long wallMillis = System.currentTimeMillis();
+        switch (reservations.open(exchange, urls, deadlineNanos, nowNanos, wallMillis)) {
+            case NO_PERMIT -> decline(Decline.NO_PERMIT, responder, meters);
+            case STOPPED -> decline(Decline.STOPPED, responder, meters);
+            case PERMITTED -> bid(responder, exchange, meters, wallMillis);
+        }
+    }
+
+    private void bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
+        boolean maybeSent = false;
+        try {
+            int bids = auctioneer.bid(parts.catalog().index(), exchange.auction(), wallMillis);
+            if (bids == 0) {
+                meters.countNoBid(auctioneer.noBidReason());
+                responder.send(Answer.NO_CONTENT);
+                return;
+            }
+            var json = ByteBuffer.wrap(
+                    auctioneer.response().bytes(), 0, auctioneer.response().length());
+            maybeSent = true; // If the send throws, the bid may be out.
+            maybeSent = responder.sendBefore(reservations.sendByNanos(), json);
+            if (maybeSent) {
+                meters.countBids(bids);
+            } else {
+                decline(Decline.UNSENT, responder, meters);
+            }
+        } finally {
+            reservations.settle(maybeSent);
+        }
+    }
+
+    private static void decline(Decline reason, Responder responder, ExchangeMeters meters) {
+        meters.countNoBid(reason);
+        responder.send(Answer.NO_CONTENT);
+    }
+}

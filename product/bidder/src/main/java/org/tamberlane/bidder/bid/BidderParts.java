@@ -1,0 +1,12 @@
+package org.tamberlane.bidder.bid;
+
+import java.time.Duration;
+import java.util.List;
+import org.tamberlane.escrow.wallet.Wallet;
+
+/**
+ * What all bidding threads share.
+ *
+ * @param wallets one for each shard
+ */
+public record BidderParts(String region, Duration winWindow, Catalog catalog, List<Wallet> wallets, Funnel funnel) {}

@@ -1,0 +1,126 @@
+package org.tamberlane.bidder.bid;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.wallet.Wallet;
+
+/** The campaigns of all shards: their index, and a hint of which have money here. Any thread may use it. */
+public final class Catalog {
+    private record Pending(int shard, Definition definition) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+    private final int shards;
+    private final Executor indexer;
+    private final Map<Integer, Pending> pendingBySlot = new HashMap<>();
+    private volatile boolean indexing;
+    private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
+    private volatile long[] fundedSlots = {};
+
+    /** Indexes are built on {@code indexer}, so that a bulk edit holds up neither requests nor renewals. */
+    public Catalog(int shards, Executor indexer) {
+        this.shards = shards;
+        this.indexer = indexer;
+    }
+
+    public Wallet.Listener listenerFor(int shard) {
+        return new Wallet.Listener() {
+            @Override
+            public void defined(List<Definition> definitions) {
+                define(shard, definitions);
+            }
+
+            @Override
+            public void funded(int campaign) {
+                markFunded(slot(shard, campaign));
+            }
+        };
+    }
+
+    public CampaignIndex<Listed> index() {
+        return index;
+    }
+
+    /** Whether every definition received is in the index. */
+    public boolean isIndexed() {
+        return !indexing;
+    }
+
+    long[] fundedSlots() {
+        return fundedSlots;
+    }
+
+    synchronized void markFunded(int slot) {
+        int word = slot / Long.SIZE;
+        long[] words = word < fundedSlots.length ? fundedSlots : Arrays.copyOf(fundedSlots, 2 * word + 1);
+        words[word] |= 1L << slot;
+        fundedSlots = words;
+    }
+
+    /** The check runs under the lock, so that money arriving meanwhile is not overlooked. */
+    synchronized void unmarkUnless(int slot, BooleanSupplier isFunded) {
+        long[] words = fundedSlots;
+        if (slot / Long.SIZE < words.length && !isFunded.getAsBoolean()) {
+            words[slot / Long.SIZE] &= ~(1L << slot);
+        }
+    }
+
+    private void define(int shard, List<Definition> definitions) {
+        synchronized (pendingBySlot) {
+            definitions.forEach(each -> pendingBySlot.put(slot(shard, each.campaign()), new Pending(shard, each)));
+            if (!indexing) {
+                indexing = true;
+                indexer.execute(this::indexPending);
+            }
+        }
+    }
+
+    private void indexPending() {
+        for (List<Pending> batch = takePending(); !batch.isEmpty(); batch = takePending()) {
+            index = index.with(batch.stream().map(this::entry).toList());
+        }
+    }
+
+    private List<Pending> takePending() {
+        synchronized (pendingBySlot) {
+            List<Pending> batch = new ArrayList<>(pendingBySlot.values());
+            pendingBySlot.clear();
+            indexing = !batch.isEmpty();
+            return batch;
+        }
+    }
+
+    private CampaignIndex.Entry<Listed> entry(Pending pending) {
+        Definition definition = pending.definition();
+        int slot = slot(pending.shard(), definition.campaign());
+        var listed = new Listed(pending.shard(), definition.campaign(), slot, definition.sequence());
+        return new CampaignIndex.Entry<>(slot, listed, offerOf(pending));
+    }
+
+    /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
+    private static @Nullable Offer offerOf(Pending pending) {
+        try {
+            return CampaignCodec.decodeOffer(pending.definition().offer());
+        } catch (RuntimeException e) {
+            LOG.error(
+                    "Cannot read campaign {} of shard {}", pending.definition().campaign(), pending.shard(), e);
+            return null;
+        }
+    }
+
+    private int slot(int shard, int campaign) {
+        return campaign * shards + shard;
+    }
+}

@@ -1,0 +1,159 @@
+package org.tamberlane.bidder.fleet;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.tamberlane.bidder.notice.NoticeDesk;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.BrokerConfig;
+import org.tamberlane.node.link.Dialer;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+
+/** The bidder's links to every broker, and each shard's wallet and notice desk, all run on the links' thread. */
+public final class Uplink implements AutoCloseable {
+    private static final long TICK_MILLIS = 10;
+
+    private final ScheduledExecutorService control;
+    private final Map<String, Dialer> dialersByBroker = new ConcurrentHashMap<>();
+    private final List<Wallet> wallets;
+    private final List<NoticeDesk> desks;
+    private final ScheduledFuture<?> ticks;
+    private volatile boolean upToDate;
+    private volatile boolean leasesReturned;
+
+    public Uplink(Node<BidderConfig> node, IntFunction<Wallet.Listener> listenerByShard) throws IOException {
+        BidderConfig self = node.self();
+        control = node.links().thread();
+        List<BrokerConfig> brokers = bestFirst(node.fleet().brokers(), self);
+        List<String> names = brokers.stream().map(BrokerConfig::name).toList();
+        List<Wallet> newWallets = new ArrayList<>();
+        List<NoticeDesk> newDesks = new ArrayList<>();
+        for (int shard = 0; shard < node.fleet().shards(); shard++) {
+            newWallets.add(new Wallet(
+                    shard,
+                    self.name(),
+                    self.region(),
+                    names,
+                    this::send,
+                    listenerByShard.apply(shard),
+                    new SecureRandom(),
+                    System.nanoTime()));
+            newDesks.add(new NoticeDesk(shard, self.dataDir(), this::send, control));
+        }
+        wallets = List.copyOf(newWallets);
+        desks = List.copyOf(newDesks);
+        for (BrokerConfig broker : brokers) {
+            dialersByBroker.put(broker.name(), node.dial(broker.linkAddress(), new FromBroker(broker.name())));
+        }
+        ticks = control.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The bidder's own region first. Its name shuffles the rest of the order, which spreads bidders over brokers. */
+    private static List<BrokerConfig> bestFirst(List<BrokerConfig> all, BidderConfig self) {
+        List<BrokerConfig> brokers = new ArrayList<>(all);
+        Collections.shuffle(brokers, new Random(self.name().hashCode() * 0x9E3779B97F4A7C15L));
+        brokers.sort(Comparator.comparing(broker -> !broker.region().equals(self.region())));
+        return brokers;
+    }
+
+    public List<Wallet> wallets() {
+        return wallets;
+    }
+
+    public List<NoticeDesk> desks() {
+        return desks;
+    }
+
+    /** Whether every shard has given a permit and all its campaigns. */
+    public boolean isUpToDate() {
+        return upToDate;
+    }
+
+    public int shardsWithPermit() {
+        long nowNanos = System.nanoTime();
+        return (int) wallets.stream()
+                .filter(wallet -> wallet.permit().isValid(nowNanos))
+                .count();
+    }
+
+    /** Stops bidding for good. */
+    public void returnLeases() {
+        control.execute(() -> wallets.forEach(wallet -> wallet.close(System.nanoTime())));
+    }
+
+    public boolean hasReturnedLeases() {
+        return leasesReturned;
+    }
+
+    @Override
+    public void close() throws IOException {
+        ticks.cancel(false);
+        dialersByBroker.values().forEach(Dialer::close);
+        for (NoticeDesk desk : desks) {
+            desk.close();
+        }
+    }
+
+    private void send(String broker, Message message) {
+        Dialer dialer = dialersByBroker.get(broker);
+        if (dialer != null && dialer.isConnected()) {
+            dialer.send(Wire.encode(message));
+        }
+    }
+
+    private void tick() {
+        try {
+            for (int shard = 0; shard < wallets.size(); shard++) {
+                wallets.get(shard).tick(System.nanoTime());
+                desks.get(shard).tick(wallets.get(shard).broker(), System.nanoTime());
+            }
+            upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
+            leasesReturned = wallets.stream().allMatch(Wallet::isClosed);
+        } catch (RuntimeException | Error e) {
+            Node.crash(e);
+        }
+    }
+
+    private final class FromBroker implements LinkListener {
+        private final String broker;
+
+        FromBroker(String broker) {
+            this.broker = broker;
+        }
+
+        @Override
+        public void received(Link link, byte[] frame) {
+            Message message = Wire.decode(frame);
+            NoticeDesk desk = desks.get(message.shard());
+            try {
+                if (message instanceof Message.Receipts receipts) {
+                    desk.receive(receipts);
+                } else {
+                    wallets.get(message.shard()).receive(broker, message, System.nanoTime());
+                }
+            } catch (RuntimeException e) {
+                Node.crash(e); // A reply that was half applied may have left a recall out.
+            }
+        }
+
+        @Override
+        public void closed(Link link) {
+            wallets.forEach(wallet -> wallet.disconnected(broker));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package org.tamberlane.bidder.metrics;
+
+/** The reasons for a no-bid that lie outside the auction. */
+public enum Decline {
+    /** Answered unread, to work off a queue. */
+    OVERLOAD,
+    /** Its deadline had passed when it was read. */
+    DEADLINE,
+    NO_PERMIT,
+    STOPPED,
+    /** A bid was ready, but the deadline or the permit ran out, or the client was not reading. */
+    UNSENT
+}

@@ -1,0 +1,64 @@
+package org.tamberlane.bidder.metrics;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tamberlane.auction.NoBidReason;
+
+/** One exchange's counters, looked up ahead of its requests. */
+public final class ExchangeMeters {
+    private final CounterDataPoint answeredWithBids;
+    private final CounterDataPoint answeredNoBid;
+    private final CounterDataPoint malformed;
+    private final CounterDataPoint unauthorized;
+    private final CounterDataPoint bids;
+    private final List<CounterDataPoint> byNoBidReason;
+    private final List<CounterDataPoint> byDecline;
+    private final DistributionDataPoint latency;
+
+    ExchangeMeters(Meters all, String exchange) {
+        answeredWithBids = all.requests.labelValues(exchange, "bid");
+        answeredNoBid = all.requests.labelValues(exchange, "no_bid");
+        malformed = all.requests.labelValues(exchange, "malformed");
+        unauthorized = all.requests.labelValues(exchange, "unauthorized");
+        bids = all.bids.labelValues(exchange);
+        byNoBidReason = noBids(all, exchange, NoBidReason.values());
+        byDecline = noBids(all, exchange, Decline.values());
+        latency = all.latency;
+    }
+
+    private static List<CounterDataPoint> noBids(Meters all, String exchange, Enum<?>[] reasons) {
+        return Stream.of(reasons)
+                .map(reason -> all.noBids.labelValues(exchange, Meters.label(reason)))
+                .toList();
+    }
+
+    public void countBids(int count) {
+        answeredWithBids.inc();
+        bids.inc(count);
+    }
+
+    public void countNoBid(NoBidReason reason) {
+        answeredNoBid.inc();
+        byNoBidReason.get(reason.ordinal()).inc();
+    }
+
+    public void countNoBid(Decline reason) {
+        answeredNoBid.inc();
+        byDecline.get(reason.ordinal()).inc();
+    }
+
+    public void countMalformed() {
+        malformed.inc();
+    }
+
+    public void countUnauthorized() {
+        unauthorized.inc();
+    }
+
+    public void observe(long arrivalNanos, long answeredNanos) {
+        latency.observe(Unit.nanosToSeconds(answeredNanos - arrivalNanos));
+    }
+}

@@ -1,0 +1,66 @@
+package org.tamberlane.bidder.notice;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Receipt;
+
+/** Repeats one shard's batches of notices to the current broker until each has its receipts. One thread uses it. */
+final class Courier {
+    /** Above the longest healthy trip to a quorum and back, so that repeats stay rare. */
+    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+    private static final class Batch {
+        final Message.Notices message;
+        final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
+        String sentTo = "";
+        long sentNanos;
+
+        Batch(Message.Notices message) {
+            this.message = message;
+        }
+    }
+
+    private final int shard;
+    private final Outbox outbox;
+    private final Map<Long, Batch> batchesById = new LinkedHashMap<>();
+    private long lastId;
+
+    /** {@code firstId} must differ between runs, so that a receipt for an earlier process matches nothing. */
+    Courier(int shard, Outbox outbox, long firstId) {
+        this.shard = shard;
+        this.outbox = outbox;
+        lastId = firstId;
+    }
+
+    /** The batch leaves at the next {@link #tick}. Cancelling the result stops the repeats. */
+    CompletableFuture<List<Receipt>> carry(List<Notice> notices) {
+        var batch = new Batch(new Message.Notices(shard, ++lastId, notices));
+        batchesById.put(lastId, batch);
+        return batch.receipts;
+    }
+
+    void receive(Message.Receipts message) {
+        Batch batch = batchesById.get(message.batch());
+        if (batch != null
+                && batch.message.notices().size() == message.receipts().size()) {
+            batch.receipts.complete(message.receipts());
+        }
+    }
+
+    void tick(String broker, long nowNanos) {
+        batchesById.values().removeIf(batch -> batch.receipts.isDone());
+        for (Batch batch : batchesById.values()) {
+            if (!batch.sentTo.equals(broker) || nowNanos - batch.sentNanos >= REPEAT_NANOS) {
+                batch.sentTo = broker;
+                batch.sentNanos = nowNanos;
+                outbox.send(broker, batch.message);
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package org.tamberlane.bidder.notice;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Receipt;
+
+/**
+ * Gets one shard's notices committed, and tells each sender how that went. A win that has no receipt in time goes to
+ * the spool before its sender is told to try again.
+ *
+ * <p>Any thread may {@link #submit}. {@link #tick} and {@link #receive} belong to the control thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class NoticeDesk implements AutoCloseable {
+    /** Outlasts an ordinary leader election. */
+    static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+    static final int SHED_LOSSES_AT = 20_000;
+    /** From here on, wins go straight to the disk. */
+    static final int SPOOL_WINS_AT = 100_000;
+
+    private static final int REFUSE_WINS_AT = 200_000;
+    private static final int BATCH_NOTICES = 2_000;
+
+    private record Entry(Notice notice, Consumer<NoticeOutcome> sender) {
+        boolean isWin() {
+            return notice.kind() != Notice.Kind.FINAL_LOSS;
+        }
+    }
+
+    private record Attempt(List<Entry> entries, CompletableFuture<List<Receipt>> receipts, long startNanos) {}
+
+    private final Executor control;
+    private final Courier courier;
+    private final SpoolKeeper spool;
+    private final Queue<Entry> inbox = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+    /** Notices that only this process's memory holds. */
+    private final AtomicInteger inMemory = new AtomicInteger();
+
+    public NoticeDesk(int shard, Path dataDir, Outbox outbox, Executor control) throws IOException {
+        this.control = control;
+        courier = new Courier(shard, outbox, new SecureRandom().nextLong(1L << 48));
+        spool = new SpoolKeeper(new Spool(shard, dataDir), this::commitEventually);
+    }
+
+    /** {@code sender} hears the outcome once, on any thread. */
+    public void submit(Notice notice, Consumer<NoticeOutcome> sender) {
+        var entry = new Entry(notice, sender);
+        if (inMemory.get() >= (entry.isWin() ? REFUSE_WINS_AT : SHED_LOSSES_AT)) {
+            sender.accept(NoticeOutcome.UNSAVED);
+        } else {
+            inMemory.incrementAndGet();
+            inbox.add(entry);
+        }
+    }
+
+    public void tick(String broker, long nowNanos) {
+        for (List<Entry> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            start(batch, nowNanos);
+        }
+        Attempt oldest;
+        while ((oldest = attempts.peek()) != null
+                && (oldest.receipts().isDone() || nowNanos - oldest.startNanos() >= PATIENCE_NANOS)) {
+            attempts.remove();
+            if (oldest.receipts().cancel(false)) {
+                giveUp(oldest.entries());
+            }
+        }
+        courier.tick(broker, nowNanos);
+    }
+
+    public void receive(Message.Receipts receipts) {
+        courier.receive(receipts);
+    }
+
+    public int noticesInMemory() {
+        return inMemory.get();
+    }
+
+    public boolean isOverloaded() {
+        return inMemory.get() >= SPOOL_WINS_AT;
+    }
+
+    public long spoolBytes() {
+        return spool.bytes();
+    }
+
+    private List<Entry> takeBatch() {
+        List<Entry> batch = new ArrayList<>();
+        Entry next;
+        while (batch.size() < BATCH_NOTICES && (next = inbox.poll()) != null) {
+            batch.add(next);
+        }
+        return batch;
+    }
+
+    private void start(List<Entry> batch, long nowNanos) {
+        if (isOverloaded()) {
+            giveUp(batch);
+            return;
+        }
+        CompletableFuture<List<Receipt>> receipts =
+                courier.carry(batch.stream().map(Entry::notice).toList());
+        attempts.add(new Attempt(batch, receipts, nowNanos));
+        receipts.thenAccept(given -> {
+            for (int i = 0; i < batch.size(); i++) {
+                batch.get(i).sender().accept(given.get(i) == Receipt.SAVED ? NoticeOutcome.SAVED : NoticeOutcome.GONE);
+            }
+            inMemory.addAndGet(-batch.size());
+        });
+    }
+
+    private void giveUp(List<Entry> batch) {
+        List<Notice> wins =
+                batch.stream().filter(Entry::isWin).map(Entry::notice).toList();
+        (wins.isEmpty() ? CompletableFuture.completedFuture(true) : spool.save(wins)).thenAccept(saved -> {
+            for (Entry entry : batch) {
+                entry.sender().accept(saved && entry.isWin() ? NoticeOutcome.SPOOLED : NoticeOutcome.UNSAVED);
+            }
+            inMemory.addAndGet(saved ? -batch.size() : wins.size() - batch.size());
+            if (!saved) {
+                commitEventually(wins).thenRun(() -> inMemory.addAndGet(-wins.size()));
+            }
+        });
+    }
+
+    private CompletableFuture<?> commitEventually(List<Notice> wins) {
+        return CompletableFuture.allOf(wins.stream()
+                .gather(Gatherers.windowFixed(BATCH_NOTICES))
+                .map(batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(courier::carry, control))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public void close() throws IOException {
+        spool.close();
+    }
+}

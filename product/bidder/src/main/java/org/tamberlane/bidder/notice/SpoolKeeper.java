@@ -1,0 +1,110 @@
+package org.tamberlane.bidder.notice;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.escrow.message.Notice;
+
+/** A spool's two threads: one saves batches, many to an fsync, and one forwards them until they commit. */
+final class SpoolKeeper implements AutoCloseable {
+    private record Write(List<Notice> wins, CompletableFuture<Boolean> saved) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolKeeper.class);
+    private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
+    private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
+
+    private final Spool spool;
+    private final Function<List<Notice>, CompletableFuture<?>> commit;
+    private final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
+    private final List<Thread> threads;
+    private volatile boolean failing;
+
+    /** {@code commit}'s result completes once the ledger has the notices, however long that takes. */
+    SpoolKeeper(Spool spool, Function<List<Notice>, CompletableFuture<?>> commit) {
+        this.spool = spool;
+        this.commit = commit;
+        threads = List.of(
+                Thread.ofPlatform().daemon().name("spool-write").start(this::keepWriting),
+                Thread.ofPlatform().daemon().name("spool-forward").start(this::keepForwarding));
+    }
+
+    /** Completes with whether the wins reached the disk. */
+    CompletableFuture<Boolean> save(List<Notice> wins) {
+        var write = new Write(wins, new CompletableFuture<>());
+        writes.add(write);
+        return write.saved();
+    }
+
+    long bytes() {
+        return spool.bytes();
+    }
+
+    private void keepWriting() {
+        try {
+            while (true) {
+                List<Write> group = new ArrayList<>(List.of(writes.take()));
+                writes.drainTo(group);
+                boolean saved = append(group);
+                group.forEach(write -> write.saved().complete(saved));
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean append(List<Write> group) {
+        try {
+            spool.append(group.stream().map(Write::wins).toList());
+            failing = false;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.error("Cannot write the notice spool, so uncommitted wins are only in memory: {}", e.toString());
+            }
+            failing = true;
+        }
+        return !failing;
+    }
+
+    private void keepForwarding() {
+        try {
+            while (true) {
+                Thread.sleep(forwardOldest());
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns how long to pause afterwards. */
+    private Duration forwardOldest() throws InterruptedException {
+        try {
+            Optional<Spool.Segment> segment = spool.oldest();
+            if (segment.isEmpty()) {
+                return IDLE_PAUSE;
+            }
+            List<Notice> wins =
+                    segment.get().batches().stream().flatMap(List::stream).toList();
+            commit.apply(wins).get();
+            spool.remove(segment.get());
+            return Duration.ZERO;
+        } catch (IOException | ExecutionException e) {
+            LOG.error("Cannot forward the notice spool: {}", e.toString());
+            return FAILURE_PAUSE;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        threads.forEach(Thread::interrupt);
+        spool.close();
+    }
+}

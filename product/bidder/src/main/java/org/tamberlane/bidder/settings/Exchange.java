@@ -1,0 +1,107 @@
+package org.tamberlane.bidder.settings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.notice.PriceCipher;
+import org.tamberlane.auction.notice.PriceFormat;
+import org.tamberlane.auction.notice.PriceUnit;
+import org.tamberlane.command.UserError;
+import org.tamberlane.http.framing.Request;
+import org.tamberlane.node.config.ExchangeConfig;
+
+/** One exchange's settings, in the form that serving it needs. */
+public final class Exchange {
+    private static final String BEARER = "Bearer ";
+
+    private final ExchangeSettings auction;
+    private final long allowanceNanos;
+    private final String keyHeader;
+    private final List<byte[]> keys;
+
+    public Exchange(ExchangeSettings auction, long allowanceNanos, String keyHeader, List<String> keys) {
+        this.auction = auction;
+        this.allowanceNanos = allowanceNanos;
+        this.keyHeader = keyHeader.toLowerCase(Locale.ROOT);
+        this.keys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
+    }
+
+    static Exchange of(ExchangeConfig config) {
+        try {
+            ExchangeConfig.PriceEncryption keys = config.priceEncryption();
+            PriceCipher cipher = keys == null
+                    ? null
+                    : new PriceCipher(
+                            keys.encryptionKey().text(), keys.integrityKey().text());
+            var auction = new ExchangeSettings(
+                    config.name(),
+                    config.seat(),
+                    config.bidExt(),
+                    Math.toIntExact(config.defaultTmax().toMillis()),
+                    config.finalLosses(),
+                    new PriceFormat(
+                            config.priceMacro(),
+                            PriceUnit.valueOf(config.priceUnit().name()),
+                            cipher));
+            return new Exchange(
+                    auction,
+                    config.networkAllowance().toNanos(),
+                    config.keyHeader(),
+                    config.keys().stream().map(key -> key.text()).toList());
+        } catch (IllegalArgumentException e) {
+            throw new UserError("exchange " + config.name() + ": " + e.getMessage(), e);
+        }
+    }
+
+    public String name() {
+        return auction.name();
+    }
+
+    public ExchangeSettings auction() {
+        return auction;
+    }
+
+    /** The time from a request's arrival to its deadline here. */
+    public long budgetNanos(int tmaxMillis) {
+        return tmaxMillis * 1_000_000L - allowanceNanos;
+    }
+
+    /** Whether the request has one of this exchange's keys: in its URL, its key header, or as a bearer token. */
+    public boolean admits(@Nullable String urlKey, Request request) {
+        return isKey(urlKey)
+                || (urlKey != null && isKey(percentDecoded(urlKey)))
+                || isKey(request.header(keyHeader))
+                || isKey(bearerToken(request.header("authorization")));
+    }
+
+    private boolean isKey(@Nullable String offered) {
+        if (offered == null) {
+            return false;
+        }
+        byte[] bytes = offered.getBytes(UTF_8);
+        boolean found = false;
+        for (byte[] key : keys) {
+            found |= MessageDigest.isEqual(key, bytes);
+        }
+        return found;
+    }
+
+    private static @Nullable String percentDecoded(String text) {
+        try {
+            return URLDecoder.decode(text, UTF_8);
+        } catch (IllegalArgumentException notPercentEncoded) {
+            return null;
+        }
+    }
+
+    private static @Nullable String bearerToken(@Nullable String header) {
+        return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length())
+                : null;
+    }
+}
