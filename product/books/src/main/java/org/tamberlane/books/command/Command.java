@@ -29,6 +29,9 @@ public sealed interface Command {
     /** Renews a lease, with the grants that the pacer proposes for it. The answer goes to {@code peer}. */
     record Renew(String peer, Renewal renewal, List<Allotment> allotments) implements Command {}
 
+    /** The pacer tells holders whether to give back idle money. It moves none itself. */
+    record MarkScarce(int campaign, int generation, boolean scarce) implements Command {}
+
     /** Records wins and final losses. The receipts go to {@code peer}. */
     record Settle(String peer, Notices notices) implements Command {}
 

@@ -27,7 +27,8 @@ public final class CommandCodec {
         SETTLE,
         EDIT,
         SET_STOPS,
-        RESTORE
+        RESTORE,
+        MARK_SCARCE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -75,6 +76,11 @@ public final class CommandCodec {
             case Command.Edit edit ->
                 out.choice(Type.EDIT).text(edit.actor()).list(edit.writes(), CommandCodec::writeCampaign);
             case Command.SetStops set -> Parts.writeStops(out.choice(Type.SET_STOPS), set.stops());
+            case Command.MarkScarce mark ->
+                out.choice(Type.MARK_SCARCE)
+                        .number(mark.campaign())
+                        .number(mark.generation())
+                        .flag(mark.scarce());
             case Command.Restore restore -> out.choice(Type.RESTORE).number(restore.wallMillis());
         }
     }
@@ -90,6 +96,7 @@ public final class CommandCodec {
             case SETTLE -> new Command.Settle(in.text(), readMessage(in, Notices.class));
             case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign));
             case SET_STOPS -> new Command.SetStops(Parts.readStops(in));
+            case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
             case RESTORE -> new Command.Restore(in.amount());
         };
     }

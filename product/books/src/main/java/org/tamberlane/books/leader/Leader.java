@@ -76,6 +76,7 @@ public final class Leader {
         if (step != null) {
             entry.add(step);
         }
+        entry.addAll(pacer.review(state));
         backlog.drainTo(entry, this::withGrants);
         if (!entry.isEmpty()) {
             lastEntryNanos = nowNanos;

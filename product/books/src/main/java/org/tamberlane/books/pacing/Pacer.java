@@ -2,6 +2,7 @@ package org.tamberlane.books.pacing;
 
 import java.util.List;
 import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Renewal;
@@ -17,4 +18,9 @@ public interface Pacer {
      * @param state the applied state, which lacks this renewal and those still being committed
      */
     List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal);
+
+    /** Called before each entry is made. Returns commands of its own for that entry. */
+    default List<Command> review(ShardState state) {
+        return List.of();
+    }
 }

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.BudgetChange;
 import org.tamberlane.campaign.Campaign;
@@ -130,7 +131,8 @@ final class Catalogue {
                 day.epochDay(),
                 terms.isOpenAt(now),
                 definition.sequence(),
-                terms.bidNanos());
+                terms.bidNanos(),
+                false);
         var book = new CampaignBook(terms, definition, listing, List.of(day));
         add(book);
         definitions.add(definition);
@@ -168,6 +170,15 @@ final class Catalogue {
         definitions.add(book.definition);
     }
 
+    void markScarce(Command.MarkScarce mark) {
+        CampaignBook book = get(mark.campaign());
+        if (book != null && book.listing.generation() == mark.generation() && book.listing.scarce() != mark.scarce()) {
+            book.beforeChange();
+            book.listing = book.listing.marked(++sequence, mark.scarce());
+            listings.add(book.listing);
+        }
+    }
+
     /** Publishes a campaign's listing if it has changed. A recall, or closing it, starts a new generation. */
     private void relist(CampaignBook book, boolean recall) {
         Listing before = book.listing;
@@ -181,7 +192,8 @@ final class Catalogue {
                     book.today().epochDay(),
                     open,
                     book.definition.sequence(),
-                    book.terms.bidNanos());
+                    book.terms.bidNanos(),
+                    before.scarce() && !newGeneration);
             listings.add(book.listing);
         }
         if (open && !before.open()) {

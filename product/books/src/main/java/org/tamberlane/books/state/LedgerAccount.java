@@ -35,7 +35,7 @@ public final class LedgerAccount extends Account {
         this.book = book;
         this.day = day;
         this.lease = lease;
-        this.booked = new Report(campaign, generation, 0, 0, 0);
+        this.booked = new Report(campaign, generation, 0, 0, 0, false);
     }
 
     public CampaignBook book() {
@@ -67,7 +67,7 @@ public final class LedgerAccount extends Account {
     /** Must follow each change of the reported totals. */
     void bookReport() {
         book.beforeChange();
-        booked = new Report(campaign, generation, usedNanos, returnedNanos, wantedNanos);
+        booked = new Report(campaign, generation, usedNanos, returnedNanos, wantedNanos, urgent);
     }
 
     /** Dates newly used money, and says whether the period is new to this account. */
@@ -146,6 +146,7 @@ public final class LedgerAccount extends Account {
         account.usedNanos = report.usedNanos();
         account.returnedNanos = report.returnedNanos();
         account.wantedNanos = report.wantedNanos();
+        account.urgent = report.urgent();
         account.unresolvedInClosedPeriodsNanos = in.number();
         account.resolvedNanos = in.amount();
         account.lapsedNanos = in.amount();

@@ -77,6 +77,10 @@ public final class ShardState {
                 edit.writes().forEach(write -> written.add(catalogue.write(edit.actor(), write)));
                 yield new Result.Edited(written);
             }
+            case Command.MarkScarce mark -> {
+                catalogue.markScarce(mark);
+                yield Result.DONE;
+            }
             case Command.SetStops set -> {
                 stops = set.stops();
                 yield Result.DONE;

@@ -15,6 +15,9 @@ public class Account {
     /** The total that the holder wants granted. Nothing is granted beyond it. */
     public long wantedNanos;
 
+    /** Whether requests are waiting for what is wanted. Short money goes to urgent accounts first. */
+    public boolean urgent;
+
     /** Kept by {@link Changes}. */
     long firstSentIn = Changes.ACKNOWLEDGED;
 

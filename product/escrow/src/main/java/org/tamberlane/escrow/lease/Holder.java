@@ -73,7 +73,12 @@ public abstract class Holder<A extends HeldAccount> {
         List<Report> changed = reports.send(
                 sequence,
                 each -> new Report(
-                        each.campaign, each.generation, each.usedNanos, each.returnedNanos, each.wantedNanos));
+                        each.campaign,
+                        each.generation,
+                        each.usedNanos,
+                        each.returnedNanos,
+                        each.wantedNanos,
+                        each.urgent));
         askedLarge = changed.size() > LARGE_RENEWAL;
         return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing, changed);
     }

@@ -164,7 +164,11 @@ public final class Lease<A extends Account> {
         if (used < 0 || returned < 0 || used > account.unspentNanos() || returned > account.unspentNanos() - used) {
             return false;
         }
-        if (used > 0 || returned > 0 || report.wantedNanos() != account.wantedNanos) {
+        if (used > 0
+                || returned > 0
+                || report.wantedNanos() != account.wantedNanos
+                || report.urgent() != account.urgent) {
+            account.urgent = report.urgent();
             update(account, used, returned, report.wantedNanos(), grantor);
         }
         return true;

@@ -8,6 +8,20 @@ package org.tamberlane.escrow.message;
  * @param open whether there is any point in asking for money
  * @param revision the sequence of the campaign's current {@link Definition}, the only one to bid on
  * @param bidNanos what one ordinary bid reserves
+ * @param scarce the budget has run short somewhere, so holders should give back what lies idle
  */
-public record Listing(long sequence, int campaign, int generation, int day, boolean open, long revision, long bidNanos)
-        implements Feed.Item {}
+public record Listing(
+        long sequence,
+        int campaign,
+        int generation,
+        int day,
+        boolean open,
+        long revision,
+        long bidNanos,
+        boolean scarce)
+        implements Feed.Item {
+
+    public Listing marked(long newSequence, boolean isScarce) {
+        return new Listing(newSequence, campaign, generation, day, open, revision, bidNanos, isScarce);
+    }
+}

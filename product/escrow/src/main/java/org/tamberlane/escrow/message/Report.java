@@ -1,4 +1,10 @@
 package org.tamberlane.escrow.message;
 
-/** A holder's running totals for one account. Only {@code wantedNanos}, the total it wants granted, may fall. */
-public record Report(int campaign, int generation, long usedNanos, long returnedNanos, long wantedNanos) {}
+/**
+ * A holder's running totals for one account.
+ *
+ * @param wantedNanos the total that it wants granted; the only total that may fall
+ * @param urgent requests are waiting for that money, which otherwise would only stand ready
+ */
+public record Report(
+        int campaign, int generation, long usedNanos, long returnedNanos, long wantedNanos, boolean urgent) {}

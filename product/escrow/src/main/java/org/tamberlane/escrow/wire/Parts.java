@@ -17,10 +17,11 @@ public final class Parts {
     public static void writeReport(WireWriter out, Report report) {
         out.number(report.campaign()).number(report.generation());
         out.number(report.usedNanos()).number(report.returnedNanos()).number(report.wantedNanos());
+        out.flag(report.urgent());
     }
 
     public static Report readReport(WireReader in) {
-        return new Report(in.index(), in.index(), in.amount(), in.amount(), in.amount());
+        return new Report(in.index(), in.index(), in.amount(), in.amount(), in.amount(), in.flag());
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {
@@ -37,10 +38,12 @@ public final class Parts {
                 .flag(listing.open())
                 .number(listing.revision())
                 .number(listing.bidNanos());
+        out.flag(listing.scarce());
     }
 
     public static Listing readListing(WireReader in) {
-        return new Listing(in.amount(), in.index(), in.index(), in.index(), in.flag(), in.amount(), in.amount());
+        return new Listing(
+                in.amount(), in.index(), in.index(), in.index(), in.flag(), in.amount(), in.amount(), in.flag());
     }
 
     public static void writeDefinition(WireWriter out, Definition definition) {
