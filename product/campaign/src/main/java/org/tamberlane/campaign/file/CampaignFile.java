@@ -17,6 +17,7 @@ public enum CampaignFile {
     JSON_LINES,
     CSV;
 
+    public static final int MAX_MIB = 128;
     public static final int MAX_ROWS = 500_000;
 
     private static final char BYTE_ORDER_MARK = '\uFEFF';

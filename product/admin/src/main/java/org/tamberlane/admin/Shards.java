@@ -1,0 +1,67 @@
+package org.tamberlane.admin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.tamberlane.books.report.Reports;
+import org.tamberlane.escrow.Terms;
+
+/** All the shards, as one ledger. Reads see this node's replicas, so call {@link #catchUp} first. */
+public record Shards(List<Shard> all) {
+    /** How many campaigns one query may touch, since bidding's renewals wait behind it. */
+    public static final int QUERY_SIZE = 500;
+
+    public Shard of(String campaignId) {
+        return all.get(Terms.shardOf(campaignId, all.size()));
+    }
+
+    public void catchUp() {
+        onEach(shard -> {
+            shard.catchUp();
+            return shard;
+        });
+    }
+
+    /** Calls all the shards at once. */
+    public <T> List<T> onEach(Function<Shard, T> call) {
+        return all.stream().gather(Gatherers.mapConcurrent(all.size(), call)).toList();
+    }
+
+    /** Asks about one campaign, as of now. */
+    public <T> T readLatest(String id, Function<Reports, T> query) {
+        Shard shard = of(id);
+        shard.catchUp();
+        return shard.read(books -> query.apply(books.reports()));
+    }
+
+    /** Asks the same of up to {@link #QUERY_SIZE} campaigns. */
+    public <T> Map<String, T> lookUp(List<String> ids, BiFunction<Reports, String, T> query) {
+        Map<String, T> answers = new HashMap<>();
+        ids.stream()
+                .collect(Collectors.groupingBy(this::of))
+                .forEach((shard, itsIds) -> answers.putAll(shard.read(books -> {
+                    Map<String, T> found = new HashMap<>();
+                    itsIds.forEach(id -> found.put(id, query.apply(books.reports(), id)));
+                    return found;
+                })));
+        return answers;
+    }
+
+    /** Asks the same of every campaign after {@code afterId}, in order of id, as the stream is consumed. */
+    public <T> Stream<T> scan(String afterId, BiFunction<Reports, String, T> query) {
+        return Stream.iterate(idsAfter(afterId), ids -> !ids.isEmpty(), ids -> idsAfter(ids.getLast()))
+                .flatMap(ids -> ids.stream().map(lookUp(ids, query)::get));
+    }
+
+    private List<String> idsAfter(String afterId) {
+        List<String> ids = new ArrayList<>();
+        all.forEach(shard -> ids.addAll(shard.read(books -> books.reports().ids(afterId, QUERY_SIZE))));
+        return ids.stream().sorted().limit(QUERY_SIZE).toList();
+    }
+}

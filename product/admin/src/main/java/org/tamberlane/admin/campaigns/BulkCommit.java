@@ -1,0 +1,111 @@
+package org.tamberlane.admin.campaigns;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.campaigns.BulkPlan.Planned;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.campaign.file.Row;
+
+/**
+ * Commits a checked bulk edit, recalls first. Batches are small and few at a time, because the renewals that keep
+ * bidders bidding go through the same log.
+ */
+final class BulkCommit {
+    private static final int BATCH_BYTES = 512 << 10;
+    private static final int BATCH_ROWS = 1_000;
+    private static final int BATCHES_IN_FLIGHT = 8;
+
+    private final Shards shards;
+    private final String actor;
+    private final IntConsumer onProgress;
+    private final Tally tally = new Tally();
+
+    /** {@code onProgress} hears the number of rows done, on the calling thread. */
+    BulkCommit(Shards shards, String actor, IntConsumer onProgress) {
+        this.shards = shards;
+        this.actor = actor;
+        this.onProgress = onProgress;
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    /** Returns the rows that were not stored because another write came between. */
+    List<Row> commit(List<Planned> plan) {
+        List<Planned> recalls = new ArrayList<>();
+        List<Planned> others = new ArrayList<>();
+        for (Planned planned : plan) {
+            switch (planned.change().kind()) {
+                case RECALL -> recalls.add(planned);
+                case UPDATE, CREATE -> others.add(planned);
+                case NONE -> tally.add(WriteOutcome.Kind.UNCHANGED);
+            }
+        }
+        List<Row> overtaken = new ArrayList<>();
+        for (List<Planned> phase : List.of(recalls, others)) {
+            batches(phase).stream()
+                    .gather(Gatherers.mapConcurrent(BATCHES_IN_FLIGHT, this::commitBatch))
+                    .forEachOrdered(rows -> {
+                        overtaken.addAll(rows);
+                        onProgress.accept(tally.rows());
+                    });
+        }
+        return overtaken;
+    }
+
+    private List<Row> commitBatch(Batch batch) {
+        List<WriteOutcome> outcomes = new Editor(batch.shard, actor)
+                .commit(batch.rows.stream().map(Planned::change).toList());
+        List<Row> overtaken = new ArrayList<>();
+        for (int i = 0; i < outcomes.size(); i++) {
+            if (Editor.stored(outcomes.get(i))) {
+                tally.add(outcomes.get(i).kind());
+            } else {
+                overtaken.add(batch.rows.get(i).row());
+            }
+        }
+        return overtaken;
+    }
+
+    private List<Batch> batches(List<Planned> rows) {
+        List<Batch> batches = new ArrayList<>();
+        Map<Shard, Batch> filling = new LinkedHashMap<>();
+        for (Planned row : rows) {
+            Shard shard = shards.of(row.change().after().id());
+            Batch batch = filling.get(shard);
+            if (batch == null || !batch.hasRoomFor(row)) {
+                batch = new Batch(shard);
+                filling.put(shard, batch);
+                batches.add(batch);
+            }
+            batch.add(row);
+        }
+        return batches;
+    }
+
+    private static final class Batch {
+        private final Shard shard;
+        private final List<Planned> rows = new ArrayList<>();
+        private int bytes;
+
+        Batch(Shard shard) {
+            this.shard = shard;
+        }
+
+        boolean hasRoomFor(Planned row) {
+            return rows.size() < BATCH_ROWS && bytes + row.change().bytes() <= BATCH_BYTES;
+        }
+
+        void add(Planned row) {
+            rows.add(row);
+            bytes += row.change().bytes();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package org.tamberlane.admin.campaigns;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.campaigns.BulkPlan.Planned;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Reply;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Table;
+import org.tamberlane.campaign.file.CampaignFile;
+import org.tamberlane.campaign.file.Row;
+import org.tamberlane.campaign.json.Json;
+
+/** Writes many campaigns from one file. */
+public final class BulkRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(BulkRoutes.class);
+
+    private final Shards shards;
+
+    /** A file stays in memory until it is committed, so the files in hand share an allowance. */
+    private final Semaphore memoryMib = new Semaphore(2 * CampaignFile.MAX_MIB);
+
+    public BulkRoutes(Shards shards) {
+        this.shards = shards;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.write("POST", "/v1/campaigns", call -> admit(call, Edit.Mode.REPLACE), "dry_run", "progress"),
+                Route.write("PATCH", "/v1/campaigns", call -> admit(call, Edit.Mode.MERGE), "dry_run", "progress"));
+    }
+
+    private void admit(Call call, Edit.Mode mode) throws IOException {
+        int mib = call.header("Content-Length")
+                .map(bytes -> Math.clamp(Long.parseLong(bytes) >> 20, 1, CampaignFile.MAX_MIB))
+                .orElse(CampaignFile.MAX_MIB / 2);
+        if (!memoryMib.tryAcquire(mib)) {
+            throw new UnavailableException("this node is busy with other bulk edits");
+        }
+        try {
+            write(call, new BulkPlan(shards, mode));
+        } finally {
+            memoryMib.release(mib);
+        }
+    }
+
+    private void write(Call call, BulkPlan planner) throws IOException {
+        boolean dryRun = call.query().flag("dry_run");
+        boolean showProgress = call.query().flag("progress");
+        List<Planned> plan = planner.check(fileType(call).read(call.body(CampaignFile.MAX_MIB)), "nothing was changed");
+        if (dryRun) {
+            call.reply()
+                    .json(200, Tally.dryRun(plan.stream().map(Planned::change).toList()));
+        } else if (showProgress) {
+            commitWithProgress(call, planner, plan);
+        } else {
+            call.reply().json(200, commit(call, planner, plan, _ -> {}));
+        }
+    }
+
+    /** The status is sent before the outcome is known, so the last line gives it: the tally, or a problem. */
+    private void commitWithProgress(Call call, BulkPlan planner, List<Planned> plan) throws IOException {
+        var progress = new Progress(call.reply().stream(Table.Format.JSONL.contentType()), plan.size());
+        progress.accept(0);
+        try {
+            progress.send(commit(call, planner, plan, progress));
+        } catch (Problem problem) {
+            progress.send(problem.json());
+        }
+    }
+
+    private ObjectNode commit(Call call, BulkPlan planner, List<Planned> plan, IntConsumer onProgress) {
+        var commit = new BulkCommit(shards, call.actor(), onProgress);
+        try {
+            List<Row> overtaken = commit.commit(plan);
+            long start = System.nanoTime();
+            while (!overtaken.isEmpty()) {
+                Editor.checkPatience(start);
+                overtaken = commit.commit(
+                        planner.check(overtaken, "the edit is incomplete: other writes came while it ran"));
+            }
+            return commit.tally().json();
+        } catch (Problem | UnavailableException e) {
+            throw Problem.of(e).with("rows_done", commit.tally().rows());
+        } finally {
+            LOG.info(
+                    "Bulk edit of {} rows by {}: {}",
+                    plan.size(),
+                    call.actor(),
+                    commit.tally().json());
+        }
+    }
+
+    private static CampaignFile fileType(Call call) {
+        return switch (call.contentType()) {
+            case "text/csv", "text/tab-separated-values" -> CampaignFile.CSV;
+            case "application/x-ndjson", "application/jsonl" -> CampaignFile.JSON_LINES;
+            default ->
+                throw new Problem(
+                                Problem.Status.UNSUPPORTED_TYPE,
+                                "Content-Type must be application/x-ndjson or text/csv")
+                        .about("Content-Type");
+        };
+    }
+
+    /** Lines of progress. If the client goes away, the edit still runs to its end. */
+    private record Progress(OutputStream out, int rows) implements IntConsumer {
+        @Override
+        public void accept(int rowsDone) {
+            send(Json.MAPPER.createObjectNode().put("rows_done", rowsDone).put("rows", rows));
+        }
+
+        void send(JsonNode line) {
+            try {
+                out.write(Reply.line(line));
+                out.flush();
+            } catch (IOException e) {
+                LOG.debug("Nobody is reading a bulk edit's progress", e);
+            }
+        }
+    }
+}

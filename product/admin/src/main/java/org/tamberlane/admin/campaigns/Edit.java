@@ -1,0 +1,82 @@
+package org.tamberlane.admin.campaigns;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Problem.Status;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.campaign.json.Value;
+
+/**
+ * What a user asked to write to one campaign.
+ *
+ * @param allowsVersion the request's conditional headers, as a test of the stored version
+ */
+record Edit(Mode mode, ObjectNode json, LongPredicate allowsVersion) {
+    private static final int MAX_CAMPAIGN_MIB = 8;
+
+    enum Mode {
+        REPLACE,
+        MERGE
+    }
+
+    Edit(Mode mode, ObjectNode json) {
+        this(mode, json, _ -> true);
+    }
+
+    String id() {
+        if (!json.hasNonNull("id")) {
+            throw new InvalidFieldException("id", "is required");
+        }
+        return new Value(json.get("id"), "id").id();
+    }
+
+    /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
+    Change against(@Nullable Campaign stored) {
+        Campaign wanted = wanted(stored);
+        if (stored != null && wanted.sameSettings(stored)) {
+            return new Change(stored, stored, 0);
+        }
+        long version = stored == null ? CampaignWrite.ABSENT : stored.version();
+        // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
+        boolean staleBody = stored != null && json.hasNonNull("version") && wanted.version() != version;
+        if (staleBody || !allowsVersion.test(version)) {
+            throw stale(version);
+        }
+        if (stored != null && !stored.advertiser().equals(wanted.advertiser())) {
+            throw new InvalidFieldException("advertiser", "cannot change; it is '" + stored.advertiser() + "'");
+        }
+        int bytes = CampaignCodec.encode(wanted).length;
+        if (bytes > MAX_CAMPAIGN_MIB << 20) {
+            throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
+        }
+        return new Change(stored, wanted, bytes);
+    }
+
+    private Campaign wanted(@Nullable Campaign stored) {
+        if (mode == Mode.MERGE && stored != null) {
+            return CampaignJson.patch(stored, json);
+        }
+        try {
+            return CampaignJson.read(json);
+        } catch (InvalidFieldException e) {
+            if (mode == Mode.MERGE && !json.has(e.field()) && !e.field().matches(".*[.\\[].*")) {
+                throw new InvalidFieldException(
+                        e.field(), e.reason() + ", as no campaign has the id '" + id() + "' yet");
+            }
+            throw e;
+        }
+    }
+
+    private static Problem stale(long version) {
+        String detail = version == CampaignWrite.ABSENT
+                ? "version cannot match, as the campaign does not exist"
+                : "version is stale: the campaign is now at version " + version + "; read it again and redo the edit";
+        return new Problem(Status.STALE, detail).about("version").with("current_version", version);
+    }
+}

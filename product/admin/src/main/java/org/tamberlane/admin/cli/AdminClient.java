@@ -1,0 +1,136 @@
+package org.tamberlane.admin.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.command.AdminOptions;
+import org.tamberlane.command.UserError;
+
+/** Calls the admin API, moving on to the next URL while a node is down or unavailable. Every call is safe to repeat. */
+public final class AdminClient {
+    private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
+    private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+    private static final int MAX_LISTED_ROWS = 50;
+
+    private final List<URI> urls;
+    private final String token;
+    private final HttpClient http;
+
+    public AdminClient(AdminOptions options) {
+        urls = options.urls();
+        token = options.token();
+        if (!token.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+            throw new UserError("the admin token must be one line of plain ASCII");
+        }
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(CONNECT_LIMIT)
+                .sslContext(options.sslContext())
+                .build();
+    }
+
+    /** A path with a query, from pairs of name and value. A null value is left out. */
+    public static String path(String path, @Nullable Object... namesAndValues) {
+        var query = new StringJoiner("&", "?", "").setEmptyValue("");
+        for (int i = 0; i < namesAndValues.length; i += 2) {
+            Object value = namesAndValues[i + 1];
+            if (value != null) {
+                query.add(namesAndValues[i] + "=" + URLEncoder.encode(value.toString(), UTF_8));
+            }
+        }
+        return path + query;
+    }
+
+    public InputStream get(String path) throws InterruptedException {
+        return send(path, _ -> {});
+    }
+
+    public List<JsonNode> getRows(String path) throws InterruptedException {
+        try (InputStream body = get(path)) {
+            return new String(body.readAllBytes(), UTF_8)
+                    .lines()
+                    .map(line -> Json.parse(line, ""))
+                    .toList();
+        } catch (IOException e) {
+            throw brokeOff(e);
+        }
+    }
+
+    /** Copies an answer to standard output. */
+    public void print(String path) throws InterruptedException {
+        try (InputStream body = get(path)) {
+            body.transferTo(System.out);
+        } catch (IOException e) {
+            throw brokeOff(e);
+        }
+        if (System.out.checkError()) {
+            throw new UserError("could not write all of the output");
+        }
+    }
+
+    /** The body of a successful answer. A refusal becomes a {@link UserError}. */
+    public InputStream send(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (URI url : urls) {
+            var request = HttpRequest.newBuilder(URI.create(url.toString().replaceAll("/+$", "") + path))
+                    .timeout(ANSWER_LIMIT)
+                    .header("Authorization", "Bearer " + token);
+            complete.accept(request);
+            try {
+                HttpResponse<InputStream> response =
+                        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+                if (response.statusCode() / 100 == 2) {
+                    return response.body();
+                }
+                String reason = reason(response);
+                if (response.statusCode() != 503) {
+                    throw new UserError(reason);
+                }
+                failures.add(url + ": " + reason);
+            } catch (IOException e) {
+                failures.add(url + ": " + e);
+            }
+        }
+        throw new UserError("no ledger node could serve the call:\n  " + String.join("\n  ", failures));
+    }
+
+    public static UserError brokeOff(IOException cause) {
+        return new UserError("the answer broke off, so the output is incomplete; run the command again", cause);
+    }
+
+    /** A problem document, for people. */
+    static String describe(JsonNode problem) {
+        var text = new StringJoiner("\n  ").add(problem.path("detail").asText());
+        problem.path("errors").valueStream().limit(MAX_LISTED_ROWS).forEach(error -> {
+            String column =
+                    error.has("column") ? ", column " + error.get("column").asText() : "";
+            String id = error.has("id") ? " (" + error.get("id").asText() + ")" : "";
+            text.add("row " + error.path("row") + id + column + ": "
+                    + error.path("detail").asText());
+        });
+        int unlisted = problem.path("error_count").asInt() - MAX_LISTED_ROWS;
+        return (unlisted > 0 ? text.add("and " + unlisted + " more") : text).toString();
+    }
+
+    private static String reason(HttpResponse<InputStream> response) throws IOException {
+        try (InputStream body = response.body()) {
+            return response.headers().firstValue("Content-Type").orElse("").equals("application/problem+json")
+                    ? describe(Json.MAPPER.readTree(body))
+                    : response.uri().getAuthority() + " answered " + response.statusCode() + "; is it an admin URL?";
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package org.tamberlane.admin.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.command.AdminOptions;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.command.UserError;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tamberlane bidding}. */
+@Command(
+        name = "bidding",
+        description = "The stop switch, for everything, a region or an exchange. Wins are still taken.")
+public final class BiddingCommand implements Subcommand, Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private AdminOptions admin;
+
+    @Parameters(paramLabel = "ACTION", arity = "0..1", description = "stop, start or status (the default).")
+    private String action = "status";
+
+    @Option(names = "--region", paramLabel = "NAME", description = "Only this region's switch.")
+    private @Nullable String region;
+
+    @Option(names = "--exchange", paramLabel = "NAME", description = "Only this exchange's switch.")
+    private @Nullable String exchange;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        var client = new AdminClient(admin);
+        try (InputStream answer = switch (action) {
+            case "status" -> client.get("/v1/bidding");
+            case "stop", "start" -> turn(client, action.equals("start"));
+            default -> throw new UserError("the action must be stop, start or status, not " + action);
+        }) {
+            print(Json.MAPPER.readTree(answer));
+        } catch (IOException e) {
+            throw AdminClient.brokeOff(e);
+        }
+        return 0;
+    }
+
+    private InputStream turn(AdminClient client, boolean enabled) throws InterruptedException {
+        String body = Json.MAPPER
+                .createObjectNode()
+                .put("enabled", enabled)
+                .put("region", region)
+                .put("exchange", exchange)
+                .toString();
+        return client.send(
+                "/v1/bidding",
+                request -> request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body)));
+    }
+
+    private void print(JsonNode state) {
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(state.path("enabled").asBoolean() ? "Bidding is on." : "Bidding is stopped everywhere.");
+        state.path("stopped_regions").forEach(name -> out.println("Stopped in region " + name.asText() + "."));
+        state.path("stopped_exchanges").forEach(name -> out.println("Stopped for exchange " + name.asText() + "."));
+        out.flush();
+    }
+}

@@ -1,0 +1,121 @@
+package org.tamberlane.admin.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.command.AdminOptions;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.command.UserError;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tamberlane spend}. */
+@Command(name = "spend", description = "Shows spend by campaign, advertiser, exchange or day.")
+public final class SpendCommand implements Subcommand, Callable<Integer> {
+    private static final List<String> SHOWN = List.of(
+            "campaign",
+            "advertiser",
+            "exchange",
+            "day",
+            "budget",
+            "limit",
+            "charged",
+            "held",
+            "written_off",
+            "wins",
+            "final");
+    private static final Set<String> MONEY = Set.of("budget", "limit", "charged", "held", "written_off");
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private AdminOptions admin;
+
+    @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: each campaign's current day.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "DATE", description = "The last day, included.")
+    private @Nullable String to;
+
+    @Option(names = "--group-by", paramLabel = "GROUP", description = "advertiser, exchange or day.")
+    private @Nullable String groupBy;
+
+    @Option(names = "--advertiser", paramLabel = "NAME", description = "Only this advertiser's campaigns.")
+    private @Nullable String advertiser;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "table (the default), csv or jsonl.")
+    private String format = "table";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        var client = new AdminClient(admin);
+        switch (format) {
+            case "table" -> printTable(client);
+            case "csv", "jsonl" -> client.print(path(format));
+            default -> throw new UserError("--format must be table, csv or jsonl, not " + format);
+        }
+        return 0;
+    }
+
+    private String path(String wireFormat) {
+        return AdminClient.path(
+                "/v1/spend",
+                "from",
+                from,
+                "to",
+                to,
+                "group_by",
+                groupBy,
+                "advertiser",
+                advertiser,
+                "format",
+                wireFormat);
+    }
+
+    private void printTable(AdminClient client) throws InterruptedException {
+        List<JsonNode> rows = client.getRows(path("jsonl"));
+        PrintWriter out = spec.commandLine().getOut();
+        out.print(rows.isEmpty() ? "No spend to show.\n" : table(rows));
+        for (JsonNode refused : client.getRows(AdminClient.path("/v1/refused-notices", "from", from, "to", to))) {
+            out.printf(
+                    "Refused past the horizon: %s notices from %s on %s%n",
+                    refused.path("notices"),
+                    refused.path("exchange").asText(),
+                    refused.path("day").asText());
+        }
+        out.flush();
+    }
+
+    private static String table(List<JsonNode> rows) {
+        var table = new TextTable();
+        for (String name : SHOWN.stream().filter(rows.getFirst()::has).toList()) {
+            List<String> cells = new ArrayList<>(
+                    rows.stream().map(row -> row.path(name).asText()).toList());
+            if (MONEY.contains(name)) {
+                cells.add(Money.format(sum(cells).movePointRight(9).toBigIntegerExact()));
+                table.addNumbers(name, cells);
+            } else if (name.equals("wins")) {
+                cells.add(sum(cells).toPlainString());
+                table.addNumbers(name, cells);
+            } else {
+                cells.add(table.isEmpty() ? "TOTAL" : "");
+                table.addText(name, cells);
+            }
+        }
+        return table.toString();
+    }
+
+    private static BigDecimal sum(List<String> numbers) {
+        return numbers.stream().map(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+}

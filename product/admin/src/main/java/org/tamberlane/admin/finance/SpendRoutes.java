@@ -1,0 +1,99 @@
+package org.tamberlane.admin.finance;
+
+import java.io.IOException;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Table;
+import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refusals;
+
+/** What campaigns have spent, and the notices that came too late to count. */
+public record SpendRoutes(Shards shards, InstantSource clock) {
+    private static final List<String> COLUMNS = Stream.concat(
+                    Stream.of("campaign", "advertiser", "day"), Sum.COLUMNS.stream())
+            .toList();
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/campaigns/{id}/spend", this::one, "day"),
+                Route.get("/v1/spend", this::all, "from", "to", "advertiser", "group_by", "format"),
+                Route.get("/v1/refused-notices", this::refusedNotices, "from", "to", "format"));
+    }
+
+    private void one(Call call) throws IOException {
+        LocalDate day = call.query().day("day").orElse(null);
+        DaySpend spend = shards.readLatest(call.id(), reports -> reports.spend(call.id(), day))
+                .orElseThrow(() -> noSpend(call.id(), day));
+        var table = new Table(Table.Format.JSONL, COLUMNS, call.reply().stream("application/json"));
+        write(spend, table);
+        table.finish();
+    }
+
+    private Problem noSpend(String id, @Nullable LocalDate day) {
+        return shards.of(id).read(books -> books.reports().spend(id, null)).isEmpty()
+                ? Problem.noCampaign(id)
+                : new Problem(Problem.Status.NOT_FOUND, "the campaign has no record of the day " + day).about("day");
+    }
+
+    private void all(Call call) throws IOException {
+        Optional<DayRange> range = DayRange.of(call.query());
+        Optional<String> advertiser = call.query().text("advertiser");
+        Optional<SpendGroups.By> by = call.query().choice("group_by", SpendGroups.By.values());
+        shards.catchUp();
+        Stream<DaySpend> days = shards.scan(
+                        "",
+                        (reports, id) -> range.isPresent()
+                                ? reports.spend(
+                                        id, range.get().first(), range.get().last())
+                                : reports.spend(id, null).stream().toList())
+                .flatMap(List::stream)
+                .filter(day -> advertiser.map(day.advertiser()::equals).orElse(true));
+        if (by.isPresent()) {
+            var groups = new SpendGroups(by.get(), clock.instant());
+            days.forEach(groups::add);
+            groups.send(call);
+            return;
+        }
+        Table table = call.table(COLUMNS);
+        for (Iterator<DaySpend> each = days.iterator(); each.hasNext(); ) {
+            write(each.next(), table);
+        }
+        table.finish();
+    }
+
+    private static void write(DaySpend spend, Table table) throws IOException {
+        table.text(spend.campaign()).text(spend.advertiser()).text(spend.day().toString());
+        Sum.of(spend).write(table, spend.isFinal());
+    }
+
+    private void refusedNotices(Call call) throws IOException {
+        DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
+        shards.catchUp();
+        Map<DayAndName, Long> counts = new TreeMap<>();
+        for (List<Refusals> ofShard :
+                shards.onEach(shard -> shard.read(books -> books.reports().refusals()))) {
+            ofShard.stream()
+                    .filter(refusals -> range.contains(refusals.day()))
+                    .forEach(refusals -> counts.merge(
+                            new DayAndName(refusals.day(), refusals.exchange()), refusals.notices(), Long::sum));
+        }
+        Table table = call.table(List.of("exchange", "day", "notices"));
+        for (Map.Entry<DayAndName, Long> count : counts.entrySet()) {
+            table.text(count.getKey().name())
+                    .text(count.getKey().day().toString())
+                    .number(count.getValue());
+        }
+        table.finish();
+    }
+}

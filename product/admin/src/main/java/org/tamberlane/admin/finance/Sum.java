@@ -1,0 +1,89 @@
+package org.tamberlane.admin.finance;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tamberlane.admin.http.Table;
+import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.campaign.Money;
+
+/** The figures of a spend report's row, in nano-dollars. Over many campaigns, they can overflow a {@code long}. */
+record Sum(
+        BigInteger budget,
+        BigInteger limit,
+        BigInteger held,
+        BigInteger charged,
+        BigInteger aboveBid,
+        BigInteger afterLoss,
+        BigInteger afterWindow,
+        long wins,
+        long lateWins) {
+
+    /** The columns that an exchange has too. */
+    static final List<String> WIN_COLUMNS = List.of(
+            "charged",
+            "written_off",
+            "written_off_above_bid",
+            "written_off_after_loss",
+            "written_off_after_window",
+            "wins",
+            "late_wins",
+            "final");
+
+    static final List<String> COLUMNS = Stream.concat(Stream.of("budget", "limit", "held"), WIN_COLUMNS.stream())
+            .toList();
+
+    static Sum of(DaySpend spend) {
+        return of(spend.budgetNanos(), spend.limitNanos(), spend.heldNanos(), spend.totals());
+    }
+
+    static Sum of(Totals totals) {
+        return of(0, 0, 0, totals);
+    }
+
+    private static Sum of(long budget, long limit, long held, Totals totals) {
+        return new Sum(
+                BigInteger.valueOf(budget),
+                BigInteger.valueOf(limit),
+                BigInteger.valueOf(held),
+                BigInteger.valueOf(totals.chargedNanos()),
+                BigInteger.valueOf(totals.aboveBidNanos()),
+                BigInteger.valueOf(totals.afterLossNanos()),
+                BigInteger.valueOf(totals.afterWindowNanos()),
+                totals.wins(),
+                totals.lateWins());
+    }
+
+    Sum plus(Sum other) {
+        return new Sum(
+                budget.add(other.budget),
+                limit.add(other.limit),
+                held.add(other.held),
+                charged.add(other.charged),
+                aboveBid.add(other.aboveBid),
+                afterLoss.add(other.afterLoss),
+                afterWindow.add(other.afterWindow),
+                wins + other.wins,
+                lateWins + other.lateWins);
+    }
+
+    /** Writes {@link #COLUMNS}. */
+    void write(Table table, boolean isFinal) throws IOException {
+        table.text(Money.format(budget)).text(Money.format(limit)).text(Money.format(held));
+        writeWins(table, isFinal);
+    }
+
+    /** Writes {@link #WIN_COLUMNS}. */
+    void writeWins(Table table, boolean isFinal) throws IOException {
+        table.text(Money.format(charged))
+                .text(Money.format(aboveBid.add(afterLoss).add(afterWindow)))
+                .text(Money.format(aboveBid))
+                .text(Money.format(afterLoss))
+                .text(Money.format(afterWindow))
+                .number(wins)
+                .number(lateWins)
+                .flag(isFinal);
+    }
+}

@@ -1,0 +1,105 @@
+package org.tamberlane.admin.fleet;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.campaign.json.Fields;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.Value;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.node.config.AdminToken.Role;
+import org.tamberlane.node.config.ExchangeConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.RegionConfig;
+
+/** The stop switches: one for the fleet, and one for each region and exchange. Every shard keeps its own copy. */
+public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
+    private static final Logger LOG = LoggerFactory.getLogger(BiddingRoutes.class);
+
+    private record Turn(
+            boolean enabled,
+            @Nullable String region,
+            @Nullable String exchange) {}
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/bidding", this::send),
+                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn));
+    }
+
+    private void turn(Call call) throws IOException {
+        Turn turn = new Value(call.json(), "").object(this::read);
+        shards.onEach(shard -> {
+            shard.catchUp();
+            Stops stops = shard.read(books -> books.reports().stops());
+            return shard.submit(new Command.SetStops(new Stops(
+                    (turn.region() == null && turn.exchange() == null) ? !turn.enabled() : stops.everything(),
+                    turned(stops.regions(), turn.region(), turn.enabled()),
+                    turned(stops.exchanges(), turn.exchange(), turn.enabled()))));
+        });
+        LOG.info("{} turned a stop switch: {}", call.actor(), turn);
+        send(call);
+    }
+
+    private static List<String> turned(List<String> stopped, @Nullable String name, boolean enabled) {
+        return Stream.concat(stopped.stream(), Stream.ofNullable(name))
+                .filter(each -> !enabled || !each.equals(name))
+                .distinct()
+                .toList();
+    }
+
+    private Turn read(Fields fields) {
+        List<String> regions =
+                fleet.get().regions().stream().map(RegionConfig::name).toList();
+        List<String> exchanges =
+                fleet.get().exchanges().stream().map(ExchangeConfig::name).toList();
+        boolean enabled = fields.required("enabled").flag();
+        String region = fields.optional("region", value -> known(value, regions, Stops::regions));
+        String exchange = fields.optional("exchange", value -> known(value, exchanges, Stops::exchanges));
+        if (region != null && exchange != null) {
+            throw fields.invalid("exchange", "cannot go with region; each has a switch of its own");
+        }
+        return new Turn(enabled, region, exchange);
+    }
+
+    /** A name that has left the configuration can still be started. */
+    private String known(Value value, List<String> configured, Function<Stops, List<String>> stopped) {
+        String name = value.line();
+        if (!configured.contains(name) && stops().stream().map(stopped).noneMatch(names -> names.contains(name))) {
+            throw value.mustBe("one of " + String.join(", ", configured));
+        }
+        return name;
+    }
+
+    /** If a failed call left the shards apart, a switch shows as stopped only where all of them have stopped it. */
+    private void send(Call call) throws IOException {
+        shards.catchUp();
+        List<Stops> stops = stops();
+        ObjectNode json =
+                Json.MAPPER.createObjectNode().put("enabled", !stops.stream().allMatch(Stops::everything));
+        inAll(stops, Stops::regions).forEach(json.putArray("stopped_regions")::add);
+        inAll(stops, Stops::exchanges).forEach(json.putArray("stopped_exchanges")::add);
+        call.reply().json(200, json);
+    }
+
+    private List<Stops> stops() {
+        return shards.onEach(shard -> shard.read(books -> books.reports().stops()));
+    }
+
+    private static Iterable<String> inAll(List<Stops> stops, Function<Stops, List<String>> stopped) {
+        var names = new TreeSet<>(stopped.apply(stops.getFirst()));
+        stops.forEach(ofShard -> names.retainAll(stopped.apply(ofShard)));
+        return names;
+    }
+}

@@ -1,0 +1,66 @@
+package org.tamberlane.admin.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.tamberlane.admin.http.Problem.Status;
+import org.tamberlane.campaign.json.Json;
+
+/**
+ * One request, past its token check.
+ *
+ * @param actor the token's name
+ * @param id the path's {@code {id}} segment
+ */
+public record Call(HttpExchange exchange, String actor, String id, Query query, Reply reply) {
+    private static final int MAX_JSON_MIB = 16;
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(exchange.getRequestHeaders().get(name)).map(values -> String.join(",", values));
+    }
+
+    /** The body's type in lower case, without its parameters. */
+    public String contentType() {
+        return header("Content-Type").orElse("").split(";", -1)[0].strip().toLowerCase(Locale.ROOT);
+    }
+
+    /** The body, which throws a {@link Problem} rather than give more than the limit. */
+    public InputStream body(int maxMib) {
+        if (!header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
+            throw new Problem(Status.UNSUPPORTED_TYPE, "send the body uncompressed").about("Content-Encoding");
+        }
+        long declaredBytes = header("Content-Length").map(Long::parseLong).orElse(0L);
+        return new LimitedBody(exchange.getRequestBody(), declaredBytes, maxMib);
+    }
+
+    /** The body as an object, whatever type it claims to be. */
+    public ObjectNode json() throws IOException {
+        byte[] bytes = body(MAX_JSON_MIB).readAllBytes();
+        try {
+            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            return Json.parseObject(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        } catch (CharacterCodingException e) {
+            throw new Problem(Status.BAD_REQUEST, "the body is not UTF-8 text");
+        }
+    }
+
+    /** The form of table asked for, by the {@code format} parameter or else the {@code Accept} header. */
+    public Optional<Table.Format> format() {
+        String accept = header("Accept").orElse("").toLowerCase(Locale.ROOT);
+        return query.choice("format", Table.Format.values()).or(() -> Table.Format.acceptedBy(accept));
+    }
+
+    /** Starts an answer of many rows, in JSON Lines unless CSV was asked for. */
+    public Table table(List<String> columns) throws IOException {
+        Table.Format format = format().orElse(Table.Format.JSONL);
+        return new Table(format, columns, reply.stream(format.contentType()));
+    }
+}

@@ -1,0 +1,56 @@
+package org.tamberlane.admin.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.config.AdminToken.Role;
+
+/**
+ * One call of the API.
+ *
+ * @param path may have one {@code {id}} segment
+ * @param role the least role that may call it, or null if it needs no token
+ * @param parameters the query parameters that it takes; any other is refused
+ */
+public record Route(String method, String path, @Nullable Role role, List<String> parameters, Handler handler) {
+    /** Answers a call, or throws a {@link Problem}. */
+    @FunctionalInterface
+    public interface Handler {
+        void handle(Call call) throws IOException;
+    }
+
+    public static Route get(String path, Handler handler, String... parameters) {
+        return new Route("GET", path, Role.READ, List.of(parameters), handler);
+    }
+
+    public static Route write(String method, String path, Handler handler, String... parameters) {
+        return new Route(method, path, Role.WRITE, List.of(parameters), handler);
+    }
+
+    /** Serves a file that lies beside {@code owner}, to anyone. */
+    public static Route resource(String path, String contentType, Class<?> owner, String name) {
+        return new Route("GET", path, null, List.of(), call -> {
+            try (InputStream file = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+                call.reply().send(200, contentType, file.readAllBytes());
+            }
+        });
+    }
+
+    /** The value of the {@code {id}} segment, empty if this route has none; or null if the path is not this route's. */
+    @Nullable
+    String match(String requestPath) {
+        int open = path.indexOf("{id}");
+        if (open < 0) {
+            return path.equals(requestPath) ? "" : null;
+        }
+        String suffix = path.substring(open + "{id}".length());
+        int end = requestPath.length() - suffix.length();
+        if (end <= open || !requestPath.regionMatches(0, path, 0, open) || !requestPath.endsWith(suffix)) {
+            return null;
+        }
+        String id = requestPath.substring(open, end);
+        return id.contains("/") ? null : id;
+    }
+}

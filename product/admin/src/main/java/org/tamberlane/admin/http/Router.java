@@ -1,0 +1,101 @@
+package org.tamberlane.admin.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.http.Problem.Status;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.node.config.AdminToken;
+
+/** Finds a request's route, checks its token, and turns failures into problem documents. */
+public final class Router {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    private static final String BEARER = "Bearer ";
+
+    private final List<Route> routes;
+    private final Supplier<List<AdminToken>> tokens;
+
+    public Router(List<Route> routes, Supplier<List<AdminToken>> tokens) {
+        this.routes = routes;
+        this.tokens = tokens;
+    }
+
+    public void handle(HttpExchange exchange) throws IOException {
+        var reply = new Reply(exchange);
+        try {
+            dispatch(exchange, reply);
+        } catch (RuntimeException e) {
+            Problem problem = classify(exchange, e);
+            if (reply.started()) {
+                // The server then drops the connection with no last chunk, which is how a client knows.
+                throw new IOException("the answer broke off: " + problem.detail(), e);
+            }
+            reply.refuse(problem);
+        }
+        exchange.close();
+    }
+
+    private void dispatch(HttpExchange exchange, Reply reply) throws IOException {
+        String path = Objects.toString(exchange.getRequestURI().getPath(), "");
+        List<Route> atPath =
+                routes.stream().filter(route -> route.match(path) != null).toList();
+        Route route = atPath.stream()
+                .filter(candidate -> candidate.method().equals(exchange.getRequestMethod()))
+                .findFirst()
+                .orElseThrow(() -> noRoute(atPath, reply));
+        String actor = route.role() == null ? "" : authorize(exchange, route.role(), reply);
+        var query = Query.parse(exchange.getRequestURI().getRawQuery(), route.parameters());
+        route.handler().handle(new Call(exchange, actor, Objects.requireNonNull(route.match(path)), query, reply));
+    }
+
+    private static Problem noRoute(List<Route> atPath, Reply reply) {
+        if (atPath.isEmpty()) {
+            return new Problem(Status.NOT_FOUND, "there is nothing at this path; /v1/openapi.yaml lists the calls");
+        }
+        String methods = atPath.stream().map(Route::method).collect(Collectors.joining(", "));
+        reply.header("Allow", methods);
+        return new Problem(Status.METHOD_NOT_ALLOWED, "this path takes " + methods);
+    }
+
+    private String authorize(HttpExchange exchange, AdminToken.Role needed, Reply reply) {
+        String header = Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+        AdminToken token = tokens.get().stream()
+                .filter(known -> bearer
+                        && known.secret()
+                                .matches(header.substring(BEARER.length()).strip()))
+                .findFirst()
+                .orElse(null);
+        if (token == null) {
+            reply.header("WWW-Authenticate", "Bearer");
+            throw new Problem(
+                    Status.UNAUTHORIZED,
+                    bearer ? "this is not one of the fleet's admin tokens" : "send Authorization: Bearer TOKEN");
+        }
+        if (token.role().compareTo(needed) < 0) {
+            throw new Problem(
+                    Status.FORBIDDEN,
+                    "the token '%s' has the %s role, and this call needs %s"
+                            .formatted(token.name(), Json.name(token.role()), Json.name(needed)));
+        }
+        return token.name();
+    }
+
+    private static Problem classify(HttpExchange exchange, RuntimeException e) {
+        try {
+            return Problem.of(e);
+        } catch (RuntimeException bug) {
+            LOG.error(
+                    "{} {} failed",
+                    exchange.getRequestMethod(),
+                    exchange.getRequestURI().getRawPath(),
+                    bug);
+            return new Problem(Status.INTERNAL_ERROR, "the call failed; this node's log has the cause");
+        }
+    }
+}

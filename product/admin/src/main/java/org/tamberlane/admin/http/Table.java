@@ -1,0 +1,130 @@
+package org.tamberlane.admin.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.file.FormulaGuard;
+
+/** Writes rows as JSON Lines or CSV, one cell after another. No CSV cell can run as a formula. */
+public final class Table {
+    private static final JsonFactory JSON =
+            new JsonFactoryBuilder().rootValueSeparator((String) null).build();
+    private static final CsvFactory CSV = CsvFactory.builder()
+            .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
+            .build();
+
+    /** The forms of a table. */
+    public enum Format {
+        JSONL("application/x-ndjson"),
+        CSV("text/csv");
+
+        private final String mediaType;
+
+        Format(String mediaType) {
+            this.mediaType = mediaType;
+        }
+
+        static Optional<Format> acceptedBy(String accept) {
+            return Stream.of(values())
+                    .filter(format -> accept.contains(format.mediaType))
+                    .findFirst();
+        }
+
+        public String contentType() {
+            return this == CSV ? mediaType + "; charset=utf-8" : mediaType;
+        }
+    }
+
+    private final boolean csv;
+    private final SerializedString[] columns;
+    private final JsonGenerator out;
+    private int column;
+
+    public Table(Format format, List<String> columns, OutputStream stream) throws IOException {
+        this.csv = format == Format.CSV;
+        this.columns = columns.stream().map(SerializedString::new).toArray(SerializedString[]::new);
+        this.out = csv ? CSV.createGenerator(stream) : JSON.createGenerator(stream);
+        for (String heading : csv ? columns : List.<String>of()) {
+            text(heading);
+        }
+    }
+
+    /** Null is an empty cell. */
+    public Table text(@Nullable String text) throws IOException {
+        startCell();
+        out.writeString(csv ? FormulaGuard.add(text == null ? "" : text) : text);
+        return endCell();
+    }
+
+    public Table money(long nanos) throws IOException {
+        return text(Money.format(nanos));
+    }
+
+    public Table number(long number) throws IOException {
+        startCell();
+        out.writeNumber(number);
+        return endCell();
+    }
+
+    public Table flag(boolean flag) throws IOException {
+        startCell();
+        out.writeBoolean(flag);
+        return endCell();
+    }
+
+    /** A JSON list, or words between bars. */
+    public Table words(List<String> words) throws IOException {
+        if (csv) {
+            return text(String.join("|", words));
+        }
+        startCell();
+        out.writeStartArray();
+        for (String word : words) {
+            out.writeString(word);
+        }
+        out.writeEndArray();
+        return endCell();
+    }
+
+    /** Sends what is still buffered. */
+    public void finish() throws IOException {
+        if (column != 0) {
+            throw new IllegalStateException("the last row has " + column + " of " + columns.length + " cells");
+        }
+        out.flush();
+    }
+
+    private void startCell() throws IOException {
+        if (csv && column == 0) {
+            out.writeStartArray();
+        } else if (!csv) {
+            if (column == 0) {
+                out.writeStartObject();
+            }
+            out.writeFieldName(columns[column]);
+        }
+    }
+
+    private Table endCell() throws IOException {
+        if (++column == columns.length) {
+            column = 0;
+            if (csv) {
+                out.writeEndArray();
+            } else {
+                out.writeEndObject();
+                out.writeRaw('\n');
+            }
+        }
+        return this;
+    }
+}

@@ -1,0 +1,475 @@
+openapi: 3.1.0
+info:
+  title: Tamberlane admin API
+  version: "1"
+  description: >-
+    Every ledger node serves every call. A write is answered once it is durable, and a read sees every write and win
+    acknowledged before it. x-role is the least role that a call's token needs. An unknown query parameter is an error.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security: [{token: []}]
+paths:
+  /v1/campaigns:
+    get:
+      summary: List campaigns in order of id, by pages; or export them all as JSON Lines or CSV
+      x-role: read
+      parameters:
+        - {name: after, in: query, description: The next of the page before, schema: {type: string}}
+        - {name: limit, in: query, description: "A page has 100 by default and 10,000 at most; an export has all", schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/advertiser"
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: The campaigns
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Page"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Campaign"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Create or replace many campaigns; if any row is invalid or stale, nothing changes
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/progress"
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/Campaign"}}
+          text/csv: {schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Bulk"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Merge into many campaigns; a row with a new id must be a whole campaign
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/progress"
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {type: object, required: [id]}}
+          text/csv: {schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Bulk"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: Read a campaign
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Create or replace a campaign; money already spent stays spent
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/If-Match"
+        - {name: If-None-Match, in: header, description: "* writes only if the campaign is new", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Campaign"}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        "201": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Change a campaign by a JSON merge patch
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/If-Match"
+      requestBody:
+        required: true
+        content:
+          application/merge-patch+json: {schema: {type: object}, example: {daily_budget: "40"}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}/spend:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: One campaign's spend on one day of its time zone
+      x-role: read
+      parameters:
+        - {name: day, in: query, description: By default its current day, schema: {$ref: "#/components/schemas/Day"}}
+      responses:
+        "200":
+          description: The day's spend
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Spend"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/spend:
+    get:
+      summary: Every campaign's spend, by default on its current day
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/advertiser"
+        - {name: group_by, in: query, schema: {enum: [advertiser, exchange, day]}}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each day of each campaign or group
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Spend"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/wins:
+    get:
+      summary: The win log; a download that breaks off ends without its last HTTP chunk
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/campaign"
+        - {name: day, in: query, description: The budget day, schema: {$ref: "#/components/schemas/Day"}}
+        - {name: exchange, in: query, schema: {type: string}}
+        - {name: from, in: query, description: "The first budget day, or the first bid time", schema: {type: string}}
+        - {name: to, in: query, description: "The last budget day, or the bid time to stop before", schema: {type: string}}
+        - {name: after, in: query, description: The cursor of the last whole line received, schema: {type: string}}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each win
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Win"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/refused-notices:
+    get:
+      summary: Win notices that came past the horizon, by exchange and UTC date of arrival
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each exchange and date
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/RefusedNotices"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/budget-changes:
+    get:
+      summary: Who set each budget, and when
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/campaign"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each change, by campaign and then oldest first
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/BudgetChange"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bidding:
+    get:
+      summary: Read the stop switches
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Bidding"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Turn one stop switch, which is a region's, an exchange's, or else the fleet's
+      x-role: operate
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [enabled]
+              properties:
+                enabled: {type: boolean}
+                region: {type: [string, "null"]}
+                exchange: {type: [string, "null"]}
+      responses:
+        "200": {$ref: "#/components/responses/Bidding"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      summary: This document
+      security: []
+      responses:
+        "200":
+          description: OpenAPI 3.1
+          content:
+            application/yaml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    If-Match: {name: If-Match, in: header, description: The ETag that was read; a stale one gets 412, schema: {type: string}}
+    dry_run: {name: dry_run, in: query, description: Show the changes and make none, schema: {type: boolean}}
+    progress:
+      name: progress
+      in: query
+      description: Once the rows are found valid, answer with lines of progress and then the tally or a problem
+      schema: {type: boolean}
+    format: {name: format, in: query, description: Takes the place of Accept, schema: {enum: [jsonl, csv]}}
+    advertiser: {name: advertiser, in: query, schema: {type: string}}
+    campaign: {name: campaign, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    from: {name: from, in: query, description: The first day, schema: {$ref: "#/components/schemas/Day"}}
+    to: {name: to, in: query, description: "The last day, included", schema: {$ref: "#/components/schemas/Day"}}
+  responses:
+    Problem:
+      description: 400 invalid, 401 no valid token, 403 too low a role, 404 unknown, 412 stale, 413 too large, 415 wrong type, 503 try again
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Campaign:
+      description: The campaign as stored
+      headers:
+        ETag: {description: Its version in quotation marks, schema: {type: string}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Campaign"}}
+    Written:
+      description: The campaign as stored, with its ETag; or a dry run's tally
+      content:
+        application/json:
+          schema: {oneOf: [{$ref: "#/components/schemas/Campaign"}, {$ref: "#/components/schemas/Tally"}]}
+    Bulk:
+      description: What changed
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Tally"}}
+        application/x-ndjson:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Progress"
+              - $ref: "#/components/schemas/Tally"
+              - $ref: "#/components/schemas/Problem"
+    Bidding:
+      description: The switches; a bid needs all three of its switches on
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [enabled, stopped_regions, stopped_exchanges]
+            properties:
+              enabled: {type: boolean}
+              stopped_regions: {type: array, items: {type: string}}
+              stopped_exchanges: {type: array, items: {type: string}}
+  schemas:
+    Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}$"}
+    Day: {type: string, format: date}
+    Time: {type: string, format: date-time}
+    Status: {enum: [active, paused, archived]}
+    Dollars: {type: string, pattern: "^[0-9]+\\.[0-9]{2,9}$", description: Exact US dollars}
+    GivenDollars: {type: [string, number], description: "US dollars, read from a number or a string and written as a string"}
+    Count: {type: integer, minimum: 0}
+    Names: {type: array, maxItems: 100000, items: {type: string, maxLength: 255}}
+    Codes: {type: array, maxItems: 100, items: {type: integer, minimum: 1}}
+    Campaign:
+      type: object
+      additionalProperties: false
+      required: [advertiser, daily_budget, bid_cpm, creatives]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
+        advertiser: {type: string, maxLength: 255, description: Never changes}
+        status: {$ref: "#/components/schemas/Status", default: active}
+        daily_budget: {$ref: "#/components/schemas/GivenDollars"}
+        total_budget: {$ref: "#/components/schemas/GivenDollars"}
+        bid_cpm: {$ref: "#/components/schemas/GivenDollars"}
+        pacing: {enum: [even, asap], default: even}
+        time_zone: {type: string, default: UTC}
+        start_time: {$ref: "#/components/schemas/Time"}
+        end_time: {$ref: "#/components/schemas/Time"}
+        targeting: {$ref: "#/components/schemas/Targeting"}
+        creatives: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Creative"}}
+    Targeting:
+      type: object
+      description: Lists are ANDed, the values in a list are ORed, and an absent or empty list restricts nothing
+      additionalProperties: false
+      properties:
+        countries: {$ref: "#/components/schemas/Names"}
+        blocked_countries: {$ref: "#/components/schemas/Names"}
+        regions: {$ref: "#/components/schemas/Names"}
+        cities: {$ref: "#/components/schemas/Names"}
+        device_types:
+          type: array
+          items: {enum: [mobile, computer, tv, phone, tablet, connected_device, set_top_box, out_of_home]}
+        operating_systems: {$ref: "#/components/schemas/Names"}
+        properties: {$ref: "#/components/schemas/Names"}
+        blocked_properties: {$ref: "#/components/schemas/Names"}
+        categories: {$ref: "#/components/schemas/Names"}
+        blocked_categories: {$ref: "#/components/schemas/Names"}
+        segments: {$ref: "#/components/schemas/Names"}
+        blocked_segments: {$ref: "#/components/schemas/Names"}
+        exchanges: {$ref: "#/components/schemas/Names"}
+        deals: {$ref: "#/components/schemas/Names"}
+        hours_of_week: {type: array, items: {type: integer, minimum: 0, maximum: 167}}
+    Creative:
+      type: object
+      additionalProperties: false
+      required: [id, type, domain]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        type: {enum: [banner, video, audio, native]}
+        domain: {type: string}
+        categories: {type: array, maxItems: 100, items: {type: string}}
+        category_taxonomy: {type: integer, default: 1}
+        attributes: {$ref: "#/components/schemas/Codes"}
+        secure: {type: boolean, default: true}
+        language: {type: string, pattern: "^[A-Za-z]{2}$"}
+        app_bundle: {type: string}
+        markup: {type: string, maxLength: 65536, description: "Required for banner, video and audio"}
+        sizes: {type: array, maxItems: 100, items: {type: string, pattern: "^[0-9]+[xX][0-9]+$"}, description: Required for banner}
+        mimes: {type: array, maxItems: 100, items: {type: string}, description: Required for video and audio}
+        apis: {$ref: "#/components/schemas/Codes"}
+        banner_type: {type: integer, minimum: 1, maximum: 4}
+        duration: {type: integer, minimum: 1, description: Seconds; required for video and audio}
+        protocol: {type: integer, minimum: 1, description: Required for video and audio}
+        bitrate: {type: integer, minimum: 1, description: Kilobits a second}
+        linear: {type: boolean, default: true}
+        skippable: {type: boolean, default: false}
+        assets: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Asset"}, description: Required for native}
+        link: {type: string}
+        impression_trackers: {type: array, maxItems: 100, items: {type: string}}
+    Asset:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {enum: [title, image, data]}
+        text: {type: string, maxLength: 2000, description: Required for title and data}
+        data_type: {type: integer, description: Required for data}
+        image_type: {type: integer, default: 3}
+        url: {type: string, description: Required for image}
+        width: {type: integer, description: Required for image}
+        height: {type: integer, description: Required for image}
+    Page:
+      type: object
+      additionalProperties: false
+      required: [campaigns, next]
+      properties:
+        campaigns: {type: array, items: {$ref: "#/components/schemas/Campaign"}}
+        next: {type: [string, "null"], description: Pass it as after; null on the last page}
+    Tally:
+      type: object
+      additionalProperties: false
+      required: [dry_run, created, updated, unchanged]
+      properties:
+        dry_run: {type: boolean}
+        created: {$ref: "#/components/schemas/Count"}
+        updated: {$ref: "#/components/schemas/Count"}
+        unchanged: {$ref: "#/components/schemas/Count"}
+        changes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, action]
+            properties:
+              id: {$ref: "#/components/schemas/Id"}
+              action: {enum: [create, update]}
+              fields: {type: object, additionalProperties: {type: object, required: [from, to]}}
+    Progress:
+      type: object
+      additionalProperties: false
+      required: [rows_done, rows]
+      properties:
+        rows_done: {$ref: "#/components/schemas/Count"}
+        rows: {$ref: "#/components/schemas/Count"}
+    Spend:
+      type: object
+      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit or held
+      additionalProperties: false
+      required: [day, charged, written_off, wins, late_wins, final]
+      properties:
+        campaign: {$ref: "#/components/schemas/Id"}
+        advertiser: {type: string}
+        exchange: {type: string}
+        day: {$ref: "#/components/schemas/Day"}
+        budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
+        limit: {$ref: "#/components/schemas/Dollars", description: What is in force}
+        held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
+        charged: {$ref: "#/components/schemas/Dollars"}
+        written_off: {$ref: "#/components/schemas/Dollars"}
+        written_off_above_bid: {$ref: "#/components/schemas/Dollars"}
+        written_off_after_loss: {$ref: "#/components/schemas/Dollars"}
+        written_off_after_window: {$ref: "#/components/schemas/Dollars"}
+        wins: {$ref: "#/components/schemas/Count"}
+        late_wins: {$ref: "#/components/schemas/Count"}
+        final: {type: boolean, description: The line can no longer change}
+    Win:
+      type: object
+      additionalProperties: false
+      required: [bid_id, campaign, creative, day, exchange, request_id, imp_id, bid_time, notice_time, cost, charged, written_off, flags, cursor]
+      properties:
+        bid_id: {type: string}
+        campaign: {$ref: "#/components/schemas/Id"}
+        creative: {type: string}
+        day: {$ref: "#/components/schemas/Day"}
+        exchange: {type: string}
+        request_id: {type: string}
+        imp_id: {type: string}
+        bid_time: {$ref: "#/components/schemas/Time"}
+        notice_time: {$ref: "#/components/schemas/Time"}
+        cost: {$ref: "#/components/schemas/Dollars", description: charged + written_off}
+        charged: {$ref: "#/components/schemas/Dollars"}
+        written_off: {$ref: "#/components/schemas/Dollars"}
+        flags: {type: array, items: {type: string}}
+        cursor: {type: string, description: "Pass it as after, at any node, to go on from the next line"}
+    RefusedNotices:
+      type: object
+      additionalProperties: false
+      required: [exchange, day, notices]
+      properties:
+        exchange: {type: string}
+        day: {$ref: "#/components/schemas/Day"}
+        notices: {$ref: "#/components/schemas/Count"}
+    BudgetChange:
+      type: object
+      additionalProperties: false
+      required: [campaign, version, time, actor, day, daily_budget, previous_daily_budget, total_budget, previous_total_budget]
+      properties:
+        campaign: {$ref: "#/components/schemas/Id"}
+        version: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string, description: The name of the token}
+        day: {$ref: "#/components/schemas/Day", description: The first day to which it applied}
+        daily_budget: {$ref: "#/components/schemas/Dollars"}
+        previous_daily_budget: {type: [string, "null"]}
+        total_budget: {type: [string, "null"]}
+        previous_total_budget: {type: [string, "null"]}
+    Problem:
+      type: object
+      description: RFC 9457
+      additionalProperties: false
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        field: {type: string, description: "The field, parameter or header at fault"}
+        current_version: {type: integer}
+        rows_done: {type: integer, description: Rows known to be in force when a bulk edit failed midway}
+        error_count: {type: integer}
+        errors:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [row, detail]
+            properties:
+              row: {type: integer}
+              column: {type: string}
+              id: {type: string}
+              field: {type: string}
+              detail: {type: string}
