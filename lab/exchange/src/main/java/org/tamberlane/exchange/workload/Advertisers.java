@@ -51,8 +51,8 @@ final class Advertisers {
             return draw.hot();
         }
         return switch (index % 20) {
-            case 1, 2 -> draw.broadSmall();
-            case 3, 4, 5 -> draw.singleRegion();
+            case 1, 2, 3, 4, 5 -> draw.broadSmall();
+            case 6, 7, 8 -> draw.singleRegion();
             default -> draw.narrow();
         };
     }
@@ -63,13 +63,13 @@ final class Advertisers {
     }
 
     private Campaign broadSmall() {
-        segments = ranked(Market.SEGMENTS, dice.between(1, 4), 2, 100);
+        segments = ranked(Market.SEGMENTS, dice.between(2, 3), 10 * narrowing, 120 * narrowing);
         blockedProperties = dice.chance(0.3) ? ranked(Market.PROPERTIES, dice.between(1, 30), 1, 5_000) : List.of();
         sizes = sizes(4);
-        if (dice.chance(0.85 / narrowing)) {
-            return build(BROAD_SMALL, dice.between(305, 450), dice.zipf(50, 200), dice.zipf(4, 40), false);
+        if (dice.chance(0.95 / narrowing)) {
+            return build(BROAD_SMALL, dice.between(330, 450), dice.zipf(50, 200), dice.zipf(4, 24), false);
         }
-        return build(BROAD_SMALL, dice.between(80, 295), dice.zipf(50, 200), 0, dice.chance(0.3));
+        return build(BROAD_SMALL, dice.between(80, 325), dice.zipf(50, 200), 0, dice.chance(0.3));
     }
 
     private Campaign singleRegion() {
@@ -96,8 +96,8 @@ final class Advertisers {
     /** Budgets have a median near $150 and a Pareto tail, in which a hundredth of campaigns hold half of the money. */
     private Campaign priced(CampaignClass kind, int cpmCents) {
         double dollars = Math.min(1_000_000, 50 + 100 * (1 / (1 - dice.fraction()) - 1));
-        boolean ending = dice.chance(0.2);
-        return build(kind, cpmCents, (long) dollars, ending ? dice.zipf(2, 12) : 0, !ending && dice.chance(0.7));
+        boolean ending = dice.chance(0.05);
+        return build(kind, cpmCents, (long) dollars, ending ? dice.zipf(8, 40) : 0, !ending && dice.chance(0.7));
     }
 
     private Campaign build(CampaignClass kind, int cpmCents, long dailyDollars, int bidsLeft, boolean evenPacing) {

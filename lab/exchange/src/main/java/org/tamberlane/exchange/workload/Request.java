@@ -22,6 +22,7 @@ public record Request(
         List<String> blockedCategories,
         List<String> blockedDomains,
         List<Imp> imps) {
+    public static final int LEAST_TMAX_MILLIS = 80;
 
     /** An ad slot, whose id is its position counted from 1. Its floor is for one impression. */
     public record Imp(List<String> sizes, long floorNanos) {}

@@ -10,9 +10,9 @@ final class Traffic {
     private static final double IN_MARKET_SHARE = 0.42;
 
     /** Of users in the market. With opt-outs and floors, it makes the hot campaign match 30% of requests. */
-    private static final double HOT_SEGMENT_SHARE = 0.79;
+    private static final double HOT_SEGMENT_SHARE = 0.775;
 
-    private static final List<Integer> TMAX_MILLIS = List.of(80, 80, 80, 80, 80, 80, 100, 100, 120, 150);
+    private static final List<Integer> EXTRA_TMAX_MILLIS = List.of(0, 0, 0, 0, 0, 0, 20, 20, 40, 70);
 
     private Traffic() {}
 
@@ -23,7 +23,7 @@ final class Traffic {
                 stream,
                 number,
                 dice.chance(spec.finalLossesShare()),
-                dice.oneOf(TMAX_MILLIS),
+                Request.LEAST_TMAX_MILLIS + dice.oneOf(EXTRA_TMAX_MILLIS),
                 dice.oneOf(Market.COUNTRIES.get(Market.originOf(stream))),
                 Market.isApp(propertyRank),
                 Market.PROPERTIES.get(propertyRank),

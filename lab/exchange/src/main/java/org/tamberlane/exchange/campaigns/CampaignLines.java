@@ -1,0 +1,59 @@
+package org.tamberlane.exchange.campaigns;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.util.List;
+import org.tamberlane.exchange.Json;
+import org.tamberlane.exchange.workload.Campaign;
+
+/** Writes a generated campaign as the admin API takes it. */
+public final class CampaignLines {
+
+    private CampaignLines() {}
+
+    public static String line(Campaign campaign) {
+        ObjectNode json = Json.MAPPER
+                .createObjectNode()
+                .put("id", campaign.id())
+                .put("advertiser", campaign.advertiser())
+                .put("daily_budget", decimal(campaign.dailyBudgetNanos(), 9))
+                .put("pacing", campaign.evenPacing() ? "even" : "asap")
+                .put("bid_cpm", decimal(campaign.priceNanos(), 6));
+        campaign.totalBudgetNanos().ifPresent(nanos -> json.put("total_budget", decimal(nanos, 9)));
+        ObjectNode targeting = json.putObject("targeting");
+        putList(targeting, "countries", campaign.countries());
+        putList(targeting, "properties", campaign.properties());
+        putList(targeting, "blocked_properties", campaign.blockedProperties());
+        putList(targeting, "segments", campaign.segments());
+        ArrayNode creatives = json.putArray("creatives");
+        for (String size : campaign.sizes()) {
+            ObjectNode creative = creatives
+                    .addObject()
+                    .put("id", size)
+                    .put("type", "banner")
+                    .put("markup", markup(campaign, size))
+                    .put("domain", campaign.domain());
+            putList(creative, "sizes", List.of(size));
+            putList(creative, "categories", List.of(campaign.category()));
+        }
+        return json + "\n";
+    }
+
+    private static String markup(Campaign campaign, String size) {
+        return """
+            <a href="https://%1$s/offers?utm_source=display&utm_campaign=%2$s" target="_blank" rel="noopener">\
+            <img src="https://cdn.%1$s/creatives/%2$s/%3$s.png" alt="See the offer" border="0"></a>\
+            <img src="https://measure.example/view?c=%2$s" width="1" height="1" style="display:none">""".formatted(campaign.domain(), campaign.id(), size);
+    }
+
+    private static void putList(ObjectNode parent, String name, List<String> values) {
+        if (!values.isEmpty()) {
+            values.forEach(parent.putArray(name)::add);
+        }
+    }
+
+    private static String decimal(long value, int scale) {
+        return BigDecimal.valueOf(value, scale).stripTrailingZeros().toPlainString();
+    }
+}

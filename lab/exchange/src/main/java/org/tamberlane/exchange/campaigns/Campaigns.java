@@ -1,0 +1,55 @@
+package org.tamberlane.exchange.campaigns;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.tamberlane.exchange.workload.Campaign;
+
+/** A cluster's campaigns, as a run needs them before it starts. */
+public record Campaigns(AdminClient admin) {
+    private static final int CAMPAIGNS_PER_CALL = 40_000;
+
+    public boolean isEmpty() throws IOException {
+        try (InputStream lines = admin.get("/v1/campaigns?limit=1")) {
+            return lines.read() < 0;
+        }
+    }
+
+    /** Creates or replaces them. */
+    public void load(List<Campaign> campaigns) throws IOException {
+        for (List<Campaign> batch : campaigns.stream()
+                .gather(Gatherers.windowFixed(CAMPAIGNS_PER_CALL))
+                .toList()) {
+            admin.write("POST", "/v1/campaigns", lines(batch));
+        }
+    }
+
+    public static String lines(List<Campaign> campaigns) {
+        return campaigns.parallelStream().map(CampaignLines::line).collect(Collectors.joining());
+    }
+
+    /** Saves the campaigns and their spend so far for the audit, unless an earlier part of the record has. */
+    public void saveTo(Path record) throws IOException {
+        Files.createDirectories(record);
+        download("/v1/campaigns", record.resolve("campaigns.jsonl"));
+        download("/v1/spend", record.resolve("spend.jsonl"));
+    }
+
+    private void download(String path, Path file) throws IOException {
+        if (Files.exists(file)) {
+            return;
+        }
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "download", ".tmp");
+        try (InputStream lines = admin.get(path)) {
+            Files.copy(lines, draft, StandardCopyOption.REPLACE_EXISTING);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.tamberlane.exchange.net;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.tamberlane.exchange.record.Event;
+
+/** One keep-alive connection of a {@link Pool}, which pairs responses with the calls sent on it. */
+final class Connection implements Sockets.Listener {
+    private static final long CONNECT_PATIENCE_MICROS = 5_000_000;
+    private static final byte[] NOTHING = {};
+
+    private final Pool pool;
+    private final Sockets sockets;
+    private final ArrayDeque<Call> awaited = new ArrayDeque<>(2);
+    private final long openedMicros = WallClock.micros();
+    private byte[] unread = NOTHING;
+    private int fd;
+    private boolean established;
+    private int failure = Event.BROKEN;
+
+    Connection(Pool pool, Sockets sockets) {
+        this.pool = pool;
+        this.sockets = sockets;
+    }
+
+    boolean open(InetSocketAddress address) {
+        fd = sockets.connect(address, this);
+        return fd >= 0;
+    }
+
+    int awaited() {
+        return awaited.size();
+    }
+
+    /** Returns whether the connection is still open. */
+    boolean send(Call call, Text request) {
+        call.write(request.clear());
+        awaited.add(call);
+        call.sentMicros = WallClock.micros();
+        boolean sent = sockets.send(fd, request.bytes(), request.length());
+        call.writtenMicros = WallClock.micros();
+        if (!sent) {
+            close(Event.BROKEN);
+        }
+        return sent;
+    }
+
+    boolean isOverdue(long nowMicros, long answerPatienceMicros) {
+        Call oldest = awaited.peek();
+        return oldest == null
+                ? !established && nowMicros - openedMicros > CONNECT_PATIENCE_MICROS
+                : nowMicros - oldest.sentMicros > answerPatienceMicros;
+    }
+
+    void close(int statusOfAwaited) {
+        failure = statusOfAwaited;
+        sockets.close(fd);
+    }
+
+    @Override
+    public void connected() {
+        established = true;
+        pool.connected(this);
+    }
+
+    @Override
+    public void received(byte[] fresh, int freshLength, long kernelMicros) {
+        byte[] bytes = fresh;
+        int length = unread.length + freshLength;
+        if (unread.length > 0) {
+            bytes = Arrays.copyOf(unread, length);
+            System.arraycopy(fresh, 0, bytes, unread.length, freshLength);
+        }
+        int position = 0;
+        while (position < length) {
+            ResponseHead head = ResponseHead.read(bytes, position, length);
+            if (head == null || head.bodyEnd() > length) {
+                break;
+            }
+            if (head.equals(ResponseHead.INVALID) || awaited.isEmpty()) {
+                close(Event.UNREADABLE);
+                return;
+            }
+            awaited.remove().answered(head.status(), bytes, head.bodyStart(), head.bodyEnd(), kernelMicros);
+            pool.answered(this);
+            position = head.bodyEnd();
+        }
+        unread = position == length ? NOTHING : Arrays.copyOfRange(bytes, position, length);
+    }
+
+    @Override
+    public void closed() {
+        pool.closed(this, established);
+        long nowMicros = WallClock.micros();
+        awaited.forEach(call -> call.failed(failure, nowMicros));
+        awaited.clear();
+    }
+}

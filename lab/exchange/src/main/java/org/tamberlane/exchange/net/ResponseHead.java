@@ -1,0 +1,45 @@
+package org.tamberlane.exchange.net;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Where an HTTP/1.1 response's body lies. Bidders state its length, so chunks are not understood. */
+record ResponseHead(int status, int bodyStart, int bodyEnd) {
+    static final ResponseHead INVALID = new ResponseHead(-1, 0, 0);
+
+    private static final int MAX_BYTES = 1 << 24;
+    private static final String CONTENT_LENGTH = "\r\ncontent-length:";
+
+    /** Returns null while the head is incomplete. The body may still be. */
+    static @Nullable ResponseHead read(byte[] bytes, int from, int to) {
+        int bodyStart = from + 4;
+        while (bodyStart <= to && !(bytes[bodyStart - 1] == '\n' && bytes[bodyStart - 3] == '\n')) {
+            bodyStart++;
+        }
+        if (bodyStart > to) {
+            return to - from > MAX_BYTES ? INVALID : null;
+        }
+        String head = new String(bytes, from, bodyStart - from, StandardCharsets.ISO_8859_1);
+        if (!head.startsWith("HTTP/1.1 ")) {
+            return INVALID;
+        }
+        try {
+            int status = Integer.parseInt(head, 9, 12, 10);
+            int length = status == 204 ? 0 : contentLength(head);
+            return length < 0 || length > MAX_BYTES ? INVALID : new ResponseHead(status, bodyStart, bodyStart + length);
+        } catch (NumberFormatException | IndexOutOfBoundsException e) {
+            return INVALID;
+        }
+    }
+
+    private static int contentLength(String head) {
+        for (int at = head.indexOf('\r'); at >= 0; at = head.indexOf('\r', at + 1)) {
+            if (head.regionMatches(true, at, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
+                int start = at + CONTENT_LENGTH.length();
+                return Integer.parseInt(
+                        head.substring(start, head.indexOf('\r', start)).strip());
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,53 @@
+package org.tamberlane.exchange.net;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A reusable buffer in which an ASCII request is put together. */
+public final class Text {
+    private byte[] bytes = new byte[8192];
+    private int length;
+
+    @SuppressWarnings("deprecation") // It drops high bytes, which ASCII lacks, and copies without garbage.
+    public Text add(String text, int from, int to) {
+        if (length + to - from > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + to - from));
+        }
+        text.getBytes(from, to, bytes, length);
+        length += to - from;
+        return this;
+    }
+
+    public Text add(String text) {
+        return add(text, 0, text.length());
+    }
+
+    public Text add(long number) {
+        return add(Long.toString(number));
+    }
+
+    /** Overwrites the digits that end just before {@code end}. */
+    public void patch(int end, int number) {
+        for (int at = end - 1, rest = number; rest > 0; at--, rest /= 10) {
+            bytes[at] = (byte) ('0' + rest % 10);
+        }
+    }
+
+    public Text clear() {
+        length = 0;
+        return this;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, 0, length, StandardCharsets.US_ASCII);
+    }
+}

@@ -1,0 +1,173 @@
+package org.tamberlane.exchange.play;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tamberlane.exchange.net.Call;
+import org.tamberlane.exchange.net.Pool;
+import org.tamberlane.exchange.net.Sockets;
+import org.tamberlane.exchange.net.Text;
+import org.tamberlane.exchange.openrtb.RequestBody;
+import org.tamberlane.exchange.openrtb.ResponseBody;
+import org.tamberlane.exchange.openrtb.SeatBid;
+import org.tamberlane.exchange.record.Answer;
+import org.tamberlane.exchange.record.Bid;
+import org.tamberlane.exchange.record.Event;
+import org.tamberlane.exchange.record.EventWriter;
+import org.tamberlane.exchange.record.Part;
+import org.tamberlane.exchange.workload.Outcome;
+import org.tamberlane.exchange.workload.Request;
+import org.tamberlane.exchange.workload.Workload;
+
+/** One lane's auctions: sends each request, judges the bids, records them and has their notices sent. */
+final class Auctions {
+    /** A frozen bidder's answer is awaited long, because a late bid is what the audit looks for. */
+    private static final long ANSWER_PATIENCE_MICROS = 120_000_000;
+
+    /** A generator further behind than this skips requests, so that it ends on time. */
+    private static final long MOST_LAG_MICROS = 1_000_000;
+
+    private final Workload workload;
+    private final String idPrefix;
+    private final List<Target> targets;
+    private final List<Pool> pools = new ArrayList<>();
+    private final EventWriter record;
+    private final Notices notices;
+    private int open;
+
+    Auctions(Plan plan, Part part, Sockets sockets, EventWriter record, Notices notices) {
+        this.workload = new Workload(plan.workload);
+        this.idPrefix = part.requestIdPrefix();
+        this.targets = plan.targets;
+        this.record = record;
+        this.notices = notices;
+        for (Target target : targets) {
+            int connections = target.bidPaths().isEmpty() ? 0 : Math.ceilDiv(plan.connections, plan.lanes);
+            pools.add(new Pool(
+                    sockets, target.address(), new Pool.Limits(connections, connections, 1, ANSWER_PATIENCE_MICROS)));
+        }
+    }
+
+    void hold(int stream, long number, int target, long dueMicros, long nowMicros) {
+        Request request = workload.request(stream, number);
+        long sendByMicros = Math.min(nowMicros + request.tmaxMillis() * 1000L, dueMicros + MOST_LAG_MICROS);
+        open++;
+        pools.get(target).submit(new Auction(request, target, dueMicros, sendByMicros), nowMicros);
+    }
+
+    void addConnections(int count) {
+        for (int i = 0; i < pools.size(); i++) {
+            pools.get(i).addConnections(targets.get(i).bidPaths().isEmpty() ? 0 : count);
+        }
+    }
+
+    List<Pool> pools() {
+        return pools;
+    }
+
+    boolean isIdle() {
+        return open == 0;
+    }
+
+    private final class Auction extends Call {
+        private final Request request;
+        private final String id;
+        private final int targetIndex;
+        private final Target target;
+        private final String exchange;
+        private final long dueMicros;
+        private final long sendByMicros;
+
+        Auction(Request request, int targetIndex, long dueMicros, long sendByMicros) {
+            this.request = request;
+            this.id = idPrefix + request.stream() + '-' + request.number();
+            this.targetIndex = targetIndex;
+            this.target = targets.get(targetIndex);
+            this.exchange = target.exchangeFor(request.finalLosses());
+            this.dueMicros = dueMicros;
+            this.sendByMicros = sendByMicros;
+        }
+
+        @Override
+        protected long sendByMicros() {
+            return sendByMicros;
+        }
+
+        @Override
+        protected void write(Text out) {
+            out.add("POST ").add(target.bidPaths().getOrDefault(exchange, "/"));
+            out.add(" HTTP/1.1\r\nHost: ").add(target.address().getHostString());
+            out.add("\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: 0000\r\n\r\n");
+            int bodyStart = out.length();
+            RequestBody.write(workload.spec().seed(), id, request, out);
+            out.patch(bodyStart - 4, out.length() - bodyStart);
+        }
+
+        @Override
+        protected void answered(int status, byte[] bytes, int bodyStart, int bodyEnd, long kernelMicros) {
+            if (status != 200) {
+                end(status, kernelMicros, List.of());
+                return;
+            }
+            ResponseBody response = ResponseBody.read(bytes, bodyStart, bodyEnd);
+            var bids = new ArrayList<Bid>(2);
+            for (SeatBid bid : response.bids()) {
+                bids.add(judge(bid, response.flaw(id), bids, kernelMicros));
+            }
+            end(bids.isEmpty() ? Event.UNREADABLE : status, kernelMicros, bids);
+        }
+
+        @Override
+        protected void failed(int status, long nowMicros) {
+            end(status, nowMicros, List.of());
+        }
+
+        private Bid judge(SeatBid sent, String responseFlaw, List<Bid> earlier, long kernelMicros) {
+            int imps = request.imps().size();
+            int impIndex = sent.impIndex(imps);
+            String flaw = responseFlaw.isEmpty() ? sent.flaw(imps, hasFinalLosses(sent)) : responseFlaw;
+            for (Bid other : earlier) {
+                flaw = other.impIndex() == impIndex ? "a second bid for one imp" : flaw;
+            }
+            Outcome outcome = workload.outcome(request.stream(), request.number(), Math.max(0, impIndex));
+            boolean onTime = kernelMicros - writtenMicros <= request.tmaxMillis() * 1000L;
+            var bid = new Bid(
+                    requireNonNullElse(sent.id(), ""),
+                    impIndex,
+                    requireNonNullElse(sent.cid(), ""),
+                    requireNonNullElse(sent.crid(), ""),
+                    sent.w(),
+                    sent.h(),
+                    sent.priceNanos(),
+                    outcome.won() && onTime && flaw.isEmpty(),
+                    flaw);
+            if (bid.won() && sent.burl() != null) {
+                notices.won(bid, sent.burl(), outcome, targetIndex, kernelMicros);
+            } else if (flaw.isEmpty() && sent.lurl() != null) {
+                notices.lost(bid, sent.lurl(), outcome, targetIndex, kernelMicros);
+            }
+            return bid;
+        }
+
+        /** Only for the two exchanges of a local cluster is it known what a bid must carry. */
+        private boolean hasFinalLosses(SeatBid sent) {
+            return exchange.equals(Target.FINAL_LOSSES) || (!exchange.equals(Target.DEFAULT) && sent.lurl() != null);
+        }
+
+        private void end(int status, long endMicros, List<Bid> bids) {
+            open--;
+            record.write(new Answer(
+                    request.stream(),
+                    request.number(),
+                    target.bidder(),
+                    exchange,
+                    dueMicros,
+                    sentMicros,
+                    writtenMicros,
+                    endMicros,
+                    status,
+                    bids));
+        }
+    }
+}

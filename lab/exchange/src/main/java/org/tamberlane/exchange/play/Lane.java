@@ -1,0 +1,123 @@
+package org.tamberlane.exchange.play;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.tamberlane.exchange.net.Pool;
+import org.tamberlane.exchange.net.Sockets;
+import org.tamberlane.exchange.net.WallClock;
+import org.tamberlane.exchange.record.EventWriter;
+import org.tamberlane.exchange.record.Part;
+import org.tamberlane.exchange.workload.Dice;
+import org.tamberlane.exchange.workload.Market;
+
+/**
+ * One thread's share of a run. Requests fall due as a Poisson process, whatever became of earlier ones.
+ *
+ * <p>The thread sleeps between turns rather than wait on its sockets: the kernel stamps each answer, so reading it a
+ * little later changes no measurement.
+ */
+final class Lane {
+    private static final long SHORTEST_SLEEP_MICROS = 100;
+    private static final long LONGEST_SLEEP_MICROS = 2000;
+    private static final int REQUESTS_PER_TURN = 64;
+    private static final int ORIGINS = Market.ORIGIN_SHARES.size();
+
+    private final Plan plan;
+    private final long startMicros;
+    private final int firstStream;
+    private final long[] nextNumbers = new long[ORIGINS];
+    private final Sockets sockets;
+    private final Dice dice;
+    private final Notices notices;
+    private final Auctions auctions;
+    private final List<Pool> pools;
+
+    Lane(Plan plan, Part part, int index, Sockets sockets, EventWriter record) {
+        this.plan = plan;
+        this.startMicros = part.startMicros();
+        this.firstStream = (part.generator() * Plan.MAX_LANES + index) * ORIGINS;
+        this.sockets = sockets;
+        this.dice = new Dice(plan.workload.seed(), Dice.Subject.ARRIVALS, firstStream, 0);
+        this.notices = new Notices(
+                plan, sockets, record, new Dice(plan.workload.seed(), Dice.Subject.ARRIVALS, firstStream, 1));
+        this.auctions = new Auctions(plan, part, sockets, record, notices);
+        this.pools = Stream.concat(auctions.pools().stream(), notices.pools().stream())
+                .toList();
+    }
+
+    void run(BooleanSupplier stopped) {
+        long phaseStartMicros = startMicros;
+        for (Phase phase : plan.phases) {
+            long phaseEndMicros = phaseStartMicros + TimeUnit.MICROSECONDS.convert(phase.duration());
+            play(phase, phaseStartMicros, phaseEndMicros, stopped);
+            phaseStartMicros = phaseEndMicros;
+        }
+        drain();
+    }
+
+    private void play(Phase phase, long fromMicros, long toMicros, BooleanSupplier stopped) {
+        var routes = new Routes(plan.targets, phase.avoidedRegions());
+        auctions.addConnections(Math.ceilDiv(phase.newConnections(), plan.lanes));
+        double lengthMicros = (double) (toMicros - fromMicros);
+        double nextRequest = gapMicros(phase.rate());
+        double nextReplay = gapMicros(phase.replayRate());
+        while (!stopped.getAsBoolean()) {
+            long nowMicros = WallClock.micros();
+            double horizon = Math.min((double) (nowMicros - fromMicros), lengthMicros);
+            for (int sent = 0; nextRequest < horizon && sent < REQUESTS_PER_TURN; sent++) {
+                int origin = plan.origin.orElseGet(this::drawOrigin);
+                long dueMicros = fromMicros + (long) nextRequest;
+                auctions.hold(
+                        firstStream + origin, nextNumbers[origin]++, routes.target(origin, dice), dueMicros, nowMicros);
+                nextRequest += gapMicros(phase.rate());
+            }
+            for (; nextReplay < horizon; nextReplay += gapMicros(phase.replayRate())) {
+                notices.replay(fromMicros + (long) nextReplay);
+            }
+            if (nowMicros >= toMicros && nextRequest >= lengthMicros) {
+                return;
+            }
+            turn(fromMicros + (long) Math.min(nextRequest, lengthMicros));
+        }
+    }
+
+    private void drain() {
+        long endMicros = WallClock.micros();
+        long patienceMicros = TimeUnit.MICROSECONDS.convert(plan.drain);
+        while (!(auctions.isIdle() && notices.isIdle())
+                && WallClock.micros() < Math.max(endMicros, notices.lastFirstDueMicros()) + patienceMicros) {
+            turn(Long.MAX_VALUE);
+        }
+        pools.forEach(pool -> pool.abandon(WallClock.micros()));
+    }
+
+    private void turn(long nextDueMicros) {
+        boolean more = sockets.poll();
+        long nowMicros = WallClock.micros();
+        notices.sendDue(nowMicros);
+        for (Pool pool : pools) {
+            pool.tend(nowMicros);
+        }
+        // A little lag is slept through, so that one wake-up serves several requests.
+        if (!more && nextDueMicros > nowMicros - SHORTEST_SLEEP_MICROS) {
+            long sleepMicros = Math.clamp(nextDueMicros - nowMicros, SHORTEST_SLEEP_MICROS, LONGEST_SLEEP_MICROS);
+            LockSupport.parkNanos(sleepMicros * 1000);
+        }
+    }
+
+    private double gapMicros(double rate) {
+        return rate == 0 ? Double.POSITIVE_INFINITY : -Math.log1p(-dice.fraction()) * 1e6 * plan.lanes / rate;
+    }
+
+    private int drawOrigin() {
+        double rest = dice.fraction();
+        int origin = 0;
+        while (origin < ORIGINS - 1 && rest >= Market.ORIGIN_SHARES.get(origin)) {
+            rest -= Market.ORIGIN_SHARES.get(origin++);
+        }
+        return origin;
+    }
+}

@@ -1,0 +1,97 @@
+package org.tamberlane.exchange.play;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.record.Recording;
+import org.tamberlane.exchange.workload.Market;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+
+/** What an {@link Exchange} is to play. Set it up before the start, and leave it alone after. */
+public final class Plan {
+    public static final int DEFAULT_CONNECTIONS = 256;
+    public static final int DEFAULT_NOTICE_CONNECTIONS = 2000;
+
+    static final int MAX_LANES = 256;
+
+    private static final int MAX_GENERATORS = 1_000_000;
+    private static final int RATE_PER_LANE = 25_000;
+
+    final WorkloadSpec workload;
+    final List<Target> targets;
+    final Path record;
+    final List<Phase> phases;
+    int generator;
+    int lanes;
+    int connections = DEFAULT_CONNECTIONS;
+    int noticeConnections = DEFAULT_NOTICE_CONNECTIONS;
+    int noticePipeline = 1;
+    Duration drain = Duration.ofSeconds(30);
+    OptionalInt origin = OptionalInt.empty();
+
+    /** The run becomes a new part of {@code record}, with traffic that no other part there has. */
+    public Plan(WorkloadSpec workload, List<Target> targets, Path record, List<Phase> phases) {
+        this.workload = workload;
+        this.targets = List.copyOf(targets);
+        this.record = record;
+        this.phases = List.copyOf(phases);
+        this.generator = Recording.freeGenerator(record);
+        double peak = phases.stream()
+                .mapToDouble(phase -> phase.rate() + phase.replayRate())
+                .max()
+                .orElse(0);
+        this.lanes = Math.clamp(
+                (long) Math.ceil(peak / RATE_PER_LANE),
+                1,
+                Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+    }
+
+    /** Generators whose records will be merged need different numbers. */
+    public Plan generator(int number) {
+        generator = within("the generator's number", number, 0, MAX_GENERATORS);
+        return this;
+    }
+
+    public Plan threads(int count) {
+        lanes = within("threads", count, 1, MAX_LANES);
+        return this;
+    }
+
+    /** For requests, to each bidder. */
+    public Plan connections(int count) {
+        connections = within("connections", count, 1, 60_000);
+        return this;
+    }
+
+    /** At most, for win notices, to each bidder; and how many notices each carries at a time. */
+    public Plan noticeConnections(int count, int pipeline) {
+        noticeConnections = within("notice connections", count, 1, 60_000);
+        noticePipeline = within("the notice pipeline", pipeline, 1, 128);
+        return this;
+    }
+
+    /** How long answers are awaited and notices retried after the last notice was first due. */
+    public Plan drain(Duration longest) {
+        drain = longest;
+        return this;
+    }
+
+    /** Plays only the traffic of one part of the world, for a generator that sits beside one region's bidders. */
+    public Plan origin(int number) {
+        origin = OptionalInt.of(within("the origin", number, 0, Market.ORIGIN_SHARES.size() - 1));
+        return this;
+    }
+
+    public Duration duration() {
+        return phases.stream().map(Phase::duration).reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private static int within(String name, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw new UserError(name + " must be from " + least + " to " + most + ", not " + value);
+        }
+        return value;
+    }
+}
