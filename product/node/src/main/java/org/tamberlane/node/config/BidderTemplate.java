@@ -1,8 +1,13 @@
 package org.tamberlane.node.config;
 
+import java.time.Duration;
+
 /**
  * What every bidder starts from, since the fleet file does not list them.
  *
  * @param threads zero for one a processor
+ * @param idleTimeout how long an exchange's connection may stay unused
+ * @param kernelGuard whether the kernel cancels a send that has missed its deadline, where it can
  */
-public record BidderTemplate(String listen, int httpPort, int bidPort, int threads) {}
+public record BidderTemplate(
+        String listen, int httpPort, int bidPort, int threads, Duration idleTimeout, boolean kernelGuard) {}
