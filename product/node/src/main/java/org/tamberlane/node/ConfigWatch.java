@@ -12,6 +12,7 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
+import org.tamberlane.node.config.SigningKey;
 
 /** Reads the fleet file again when it or one of its secrets changes. A bad edit leaves the last good one in force. */
 final class ConfigWatch {
@@ -54,9 +55,7 @@ final class ConfigWatch {
         try {
             FleetConfig next = FleetConfig.read(file);
             next.secretsOf(role).forEach(Secret::text);
-            if (next.shards() != current.shards() || !next.winWindow().equals(current.winWindow())) {
-                throw new UserError("shards and win_window cannot change in a running fleet");
-            }
+            requireCompatible(next);
             listeners.forEach(listener -> listener.accept(next));
             current = next;
             refusal = "";
@@ -67,6 +66,24 @@ final class ConfigWatch {
                 LOG.error("Keeping the previous configuration: {}", reason);
             }
             refusal = reason;
+        }
+    }
+
+    private void requireCompatible(FleetConfig next) {
+        if (next.shards() != current.shards() || !next.winWindow().equals(current.winWindow())) {
+            throw new UserError("shards and win_window cannot change in a running fleet");
+        }
+        if (role != Role.BIDDER) {
+            return;
+        }
+        for (SigningKey before : current.signing().keys()) {
+            for (SigningKey after : next.signing().keys()) {
+                if (before.id() == after.id()
+                        && !before.secret().matches(after.secret().text())) {
+                    throw new UserError(after.secret().setting()
+                            + ": a new value would refuse the wins of earlier bids; add it under a new id");
+                }
+            }
         }
     }
 

@@ -1,0 +1,116 @@
+package org.tamberlane.cluster.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RelayTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private ServerSocket target;
+    private Relay relay;
+    private int port;
+
+    @BeforeEach
+    void start() throws IOException {
+        target = new ServerSocket(0, 5, LOOPBACK);
+        try (ServerSocket free = new ServerSocket(0, 5, LOOPBACK)) {
+            port = free.getLocalPort();
+        }
+        relay = new Relay(List.of(new Route("east", "west", port, target.getLocalPort(), 100)));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        relay.close();
+        target.close();
+    }
+
+    @Test
+    void aRoundTripTakesNoLessThanTheRoutes() throws IOException {
+        try (Socket client = new Socket(LOOPBACK, port);
+                Socket server = target.accept()) {
+            long startNanos = System.nanoTime();
+            client.getOutputStream().write(7);
+            server.getOutputStream().write(server.getInputStream().read());
+
+            assertThat(client.getInputStream().read()).isEqualTo(7);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(100));
+        }
+    }
+
+    @Test
+    void passesAStreamLongerThanItsWindowAndThenItsEnd() throws Exception {
+        byte[] sent = new byte[40 << 20];
+        new Random(1).nextBytes(sent);
+        FutureTask<Void> sending = new FutureTask<>(() -> {
+            try (Socket client = new Socket(LOOPBACK, port)) {
+                client.getOutputStream().write(sent);
+            }
+            return null;
+        });
+        Thread.startVirtualThread(sending);
+
+        try (Socket server = target.accept()) {
+            assertThat(Arrays.mismatch(server.getInputStream().readAllBytes(), sent))
+                    .isEqualTo(-1);
+        }
+        sending.get();
+    }
+
+    @Test
+    void aCutHidesBytesAndClosesUntilItHeals() throws IOException {
+        try (Socket client = new Socket(LOOPBACK, port);
+                Socket server = target.accept()) {
+            relay.cutOff(Set.of("west"));
+            server.getOutputStream().write(7);
+            server.close();
+            client.setSoTimeout(500);
+            assertThatThrownBy(client.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+            relay.cutOff(Set.of("north"));
+            client.setSoTimeout(0);
+            assertThat(client.getInputStream().readAllBytes()).containsExactly(7);
+        }
+    }
+
+    @Test
+    void aCutHoldsBackNewConnections() throws IOException {
+        relay.cutOff(Set.of("east"));
+        try (Socket client = new Socket(LOOPBACK, port)) {
+            client.getOutputStream().write(7);
+            target.setSoTimeout(500);
+            assertThatThrownBy(target::accept).isInstanceOf(SocketTimeoutException.class);
+
+            relay.cutOff(Set.of());
+            target.setSoTimeout(0);
+            try (Socket server = target.accept()) {
+                assertThat(server.getInputStream().read()).isEqualTo(7);
+            }
+        }
+    }
+
+    @Test
+    void endsTheConnectionWhenNothingListens() throws IOException {
+        target.close();
+        try (Socket client = new Socket(LOOPBACK, port)) {
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package org.tamberlane.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.command.AdminOptions;
+import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
+import picocli.CommandLine;
+
+class NodeTest {
+    @TempDir
+    Path dir;
+
+    private Path file;
+
+    @BeforeEach
+    void copyExample() throws IOException {
+        file = TestFleet.create(dir);
+    }
+
+    @Test
+    void reportsEachCheckApartAndNoneReadyWhileDraining() throws Exception {
+        try (Node<LedgerConfig> node = open();
+                HttpClient client = HttpClient.newHttpClient()) {
+            String url = "http://127.0.0.1:" + node.http().getAddress().getPort();
+            node.readiness().add("bids", () -> Optional.of("no permit"));
+            node.readiness().add("notices", Optional::empty);
+
+            assertThat(get(client, url + "/readyz")).isEqualTo("503 bids: no permit\nnotices: ready\n");
+            assertThat(get(client, url + "/readyz/notices")).startsWith("200");
+            assertThat(get(client, url + "/readyz/other")).startsWith("404");
+            assertThat(get(client, url + "/metrics")).contains("tamberlane_ready{check=\"bids\"} 0.0");
+
+            node.readiness().startDraining();
+            assertThat(get(client, url + "/readyz/notices")).isEqualTo("503 notices: draining\n");
+            assertThat(get(client, url + "/healthz")).startsWith("200");
+        }
+    }
+
+    @Test
+    void servesHttpsToAClientThatTrustsItsAuthority() throws Exception {
+        TestFleet.edit(
+                file, "\ntls:", "\nadmin_https: {cert_file: secrets/node.pem, key_file: secrets/node.key}\ntls:");
+        AdminOptions options = CommandLine.populateCommand(new AdminOptions(), "--ca-file", dir + "/secrets/ca.pem");
+        try (Node<LedgerConfig> node = open();
+                HttpClient client =
+                        HttpClient.newBuilder().sslContext(options.sslContext()).build()) {
+            assertThat(get(
+                            client,
+                            "https://127.0.0.1:" + node.http().getAddress().getPort() + "/healthz"))
+                    .isEqualTo("200 ok\n");
+        }
+    }
+
+    @Test
+    void aBidderFindsItsRegionFromItsNameOrAFlag() {
+        FleetConfig fleet = FleetConfig.read(file);
+        BidderOptions flags =
+                CommandLine.populateCommand(new BidderOptions(), "--region", "us-west", "--bid-port", "81");
+
+        assertThat(new BidderOptions().resolve(fleet, "eu-west-17"))
+                .extracting(BidderConfig::region, BidderConfig::bidPort)
+                .containsExactly("eu-west", 9103);
+        assertThat(flags.resolve(fleet, "b7"))
+                .extracting(BidderConfig::region, BidderConfig::bidPort)
+                .containsExactly("us-west", 81);
+        assertThatThrownBy(() -> new BidderOptions().resolve(fleet, "b7")).hasMessageContaining("--region");
+        assertThatThrownBy(() -> flags.resolve(fleet, "../b7")).hasMessageContaining("--name");
+    }
+
+    private Node<LedgerConfig> open() {
+        LedgerConfig self = new LedgerConfig("l", "us-east", "127.0.0.1", "127.0.0.1", 0, 0, 0, dir.resolve("data"));
+        Node<LedgerConfig> node = new Node<>(file, FleetConfig.read(file), self);
+        node.http().start();
+        return node;
+    }
+
+    private static String get(HttpClient client, String url) throws Exception {
+        HttpResponse<String> response =
+                client.send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+}

@@ -1,0 +1,150 @@
+package org.tamberlane.node.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.node.TestFleet;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.TlsFiles;
+
+@Timeout(60)
+class LinksTest {
+    private static final class Heard implements LinkListener {
+        final BlockingQueue<Link> opened = new LinkedBlockingQueue<>();
+        final BlockingQueue<Link> closed = new LinkedBlockingQueue<>();
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+
+        @Override
+        public void opened(Link link) {
+            opened.add(link);
+        }
+
+        @Override
+        public void received(Link link, byte[] frame) {
+            frames.add(frame);
+        }
+
+        @Override
+        public void closed(Link link) {
+            closed.add(link);
+        }
+    }
+
+    @TempDir
+    Path dir;
+
+    private final Heard atServer = new Heard();
+    private final Heard atClient = new Heard();
+    private TlsFiles tls;
+    private Links server;
+    private Links client;
+    private Address address;
+
+    @BeforeEach
+    void listen() throws IOException {
+        tls = FleetConfig.read(TestFleet.create(dir)).tls();
+        server = new Links(tls);
+        client = new Links(tls);
+        address = new Address("127.0.0.1", server.listen(new Address("127.0.0.1", 0), atServer));
+    }
+
+    @AfterEach
+    void close() {
+        client.close();
+        server.close();
+    }
+
+    @Test
+    void carriesFramesWholeAndInOrderBothWays() throws InterruptedException {
+        client.dial(address, atClient);
+        Link link = atClient.opened.take();
+        byte[] largest = new byte[Link.MAX_FRAME_BYTES];
+        new Random(1).nextBytes(largest);
+
+        link.send(new byte[] {1});
+        link.send(largest);
+        atServer.opened.take().send(new byte[] {2, 3});
+
+        assertThat(atServer.frames.take()).containsExactly(1);
+        assertThat(Arrays.mismatch(atServer.frames.take(), largest)).isEqualTo(-1);
+        assertThat(atClient.frames.take()).containsExactly(2, 3);
+    }
+
+    @Test
+    void dialsAgainUntilClosed() throws InterruptedException {
+        Dialer dialer = client.dial(address, atClient);
+        Link first = atClient.opened.take();
+        atServer.opened.take().close();
+
+        assertThat(atClient.closed.take()).isSameAs(first);
+        assertThat(first.send(new byte[] {1})).isFalse();
+        assertThat(atClient.opened.take()).isNotSameAs(first);
+
+        dialer.close();
+        assertThat(atClient.opened.poll(1, SECONDS)).isNull();
+    }
+
+    @Test
+    void boundsItsQueueAndThenGivesUpOnAFrozenPeer() throws InterruptedException {
+        client.dial(address, atClient);
+        Link link = atClient.opened.take();
+        Semaphore thaw = new Semaphore(0);
+        server.thread().execute(thaw::acquireUninterruptibly);
+
+        int queuedMegabytes = 0;
+        while (queuedMegabytes < 200 && link.send(new byte[1 << 20])) {
+            queuedMegabytes++;
+        }
+        assertThat(queuedMegabytes).isBetween(15, 64);
+        assertThat(atClient.closed.take()).isSameAs(link);
+
+        thaw.release();
+        assertThat(atClient.opened.take()).isNotSameAs(link);
+    }
+
+    @Test
+    void keepsAnIdleLinkOpen() throws InterruptedException {
+        client.dial(address, atClient);
+        atClient.opened.take();
+
+        assertThat(atClient.closed.poll(4, SECONDS)).isNull();
+    }
+
+    @Test
+    void refusesAnotherFleetsCertificateOnEitherSide() throws Exception {
+        TlsFiles other =
+                FleetConfig.read(TestFleet.create(dir.resolve("other"))).tls();
+        try (Links stranger = new Links(new TlsFiles(tls.caFile(), other.certFile(), other.keyFile()))) {
+            stranger.dial(address, atClient);
+            client.dial(new Address("127.0.0.1", stranger.listen(new Address("127.0.0.1", 0), atServer)), atClient);
+
+            assertThat(atServer.opened.poll(2, SECONDS)).isNull();
+            assertThat(atClient.opened).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesAFrameWithoutTls() throws IOException {
+        try (Socket plain = new Socket(address.host(), address.port())) {
+            plain.getOutputStream().write(new byte[] {0, 0, 0, 2, 1, 1});
+            plain.getInputStream().readAllBytes();
+        }
+
+        assertThat(atServer.opened).isEmpty();
+        assertThat(atServer.frames).isEmpty();
+    }
+}
