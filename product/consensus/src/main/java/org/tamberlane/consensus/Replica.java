@@ -20,11 +20,13 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.storage.ShardFolder;
+import org.tamberlane.consensus.storage.SnapshotFiles;
 import org.tamberlane.consensus.transport.GuardedTransport;
 import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
@@ -32,6 +34,9 @@ import org.tamberlane.consensus.transport.ShardGuard;
 /** One process's replicas of every shard: a Ratis server with a Raft group for each. */
 public final class Replica<R> implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** Past the start of a log, so that a leader sends the seed to a replica that comes with an empty disk. */
+    private static final long SEED_INDEX = 1_000;
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
@@ -86,6 +91,15 @@ public final class Replica<R> implements Closeable {
         for (int shard = 0; shard < shards; shard++) {
             new ShardFolder(directory, shard).markWitness();
         }
+    }
+
+    /**
+     * Starts a shard's log from a saved state instead of from nothing. Every founder must give the same state and term,
+     * and then call {@link #found}.
+     */
+    public static void seed(Path directory, int shard, long term, ReplicatedState.Snapshot state) throws IOException {
+        SnapshotFiles snapshots = new SnapshotFiles(new ShardFolder(directory, shard));
+        snapshots.publish(TermIndex.valueOf(term, SEED_INDEX), snapshots.write(state));
     }
 
     public ReplicatedLog<R> log(int shard) {

@@ -3,8 +3,6 @@ package org.tamberlane.consensus;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.TrustManager;
 
 /**
  * One replica's place in the cluster.
@@ -17,6 +15,9 @@ public record ReplicaSettings(
         Path directory,
         InetSocketAddress listen,
         Map<String, String> members,
-        KeyManager keys,
-        TrustManager trust,
-        long snapshotEveryBytes) {}
+        Tls tls,
+        long snapshotEveryBytes) {
+
+    /** PEM files. Replicas admit only peers with a certificate from this authority. */
+    public record Tls(Path authority, Path certificate, Path key) {}
+}

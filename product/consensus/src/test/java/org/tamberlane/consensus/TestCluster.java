@@ -13,6 +13,7 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +24,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 
@@ -41,8 +40,7 @@ final class TestCluster implements AutoCloseable {
     long snapshotEveryBytes = Long.MAX_VALUE;
 
     private final Path folder;
-    private final KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
-    private final TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    private final ReplicaSettings.Tls tls;
     private final Map<String, Replica<Integer>> replicas = new ConcurrentHashMap<>();
     private final Map<String, Numbers> states = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -57,9 +55,20 @@ final class TestCluster implements AutoCloseable {
                 List.of("-genkeypair -keyalg EC -dname CN=test -ext san=ip:127.0.0.1 -storepass testing".split(" ")));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
         KeyStore keyStore = KeyStore.getInstance(store.toFile(), "testing".toCharArray());
-        keys.init(keyStore, "testing".toCharArray());
-        trust.init(keyStore);
+        Path certificate = pem("CERTIFICATE", keyStore.getCertificate("mykey").getEncoded());
+        tls = new ReplicaSettings.Tls(
+                certificate,
+                certificate,
+                pem(
+                        "PRIVATE KEY",
+                        keyStore.getKey("mykey", "testing".toCharArray()).getEncoded()));
         Arrays.stream(ALL).forEach(this::addMember);
+    }
+
+    private Path pem(String kind, byte[] der) throws IOException {
+        String text = "-----BEGIN %s-----%n%s%n-----END %1$s-----%n"
+                .formatted(kind, Base64.getMimeEncoder().encodeToString(der));
+        return Files.writeString(folder.resolve(kind + ".pem"), text);
     }
 
     void addMember(String name) {
@@ -88,8 +97,7 @@ final class TestCluster implements AutoCloseable {
                     disk(name),
                     new InetSocketAddress("127.0.0.1", port),
                     Map.copyOf(members),
-                    keys.getKeyManagers()[0],
-                    trust.getTrustManagers()[0],
+                    tls,
                     snapshotEveryBytes);
             states.put(name, new Numbers());
             replicas.put(name, new Replica<>(settings, List.of(states.get(name)), failures::add));

@@ -38,6 +38,7 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
 
     /** Writes a snapshot to the side, for {@link #publish}, and returns its checksum. */
     public MD5Hash write(ReplicatedState.Snapshot snapshot) throws IOException {
+        Files.createDirectories(folder.snapshots());
         MessageDigest digest = MD5FileUtil.newMD5();
         try (OutputStream out = new BufferedOutputStream(
                 new DigestOutputStream(Files.newOutputStream(folder.unfinishedSnapshot()), digest), BUFFER_BYTES)) {
@@ -48,7 +49,7 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
     }
 
     public void publish(TermIndex through, MD5Hash checksum) throws IOException {
-        Path file = getSnapshotFile(through.getTerm(), through.getIndex()).toPath();
+        Path file = folder.snapshots().resolve(getSnapshotFileName(through.getTerm(), through.getIndex()));
         MD5FileUtil.saveMD5File(file.toFile(), checksum);
         Durable.sync(folder.snapshots());
         Files.move(folder.unfinishedSnapshot(), file, StandardCopyOption.ATOMIC_MOVE);

@@ -56,7 +56,14 @@ public final class GuardedTransport implements ServerFactory {
     /** Selects this transport, and returns the parameters to build the server with. */
     public Parameters install(RaftProperties properties) {
         RaftConfigKeys.Rpc.setType(properties, getRpcType());
-        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(settings.keys(), settings.trust(), true));
+        ReplicaSettings.Tls tls = settings.tls();
+        GrpcConfigKeys.TLS.setConf(
+                parameters,
+                new GrpcTlsConfig(
+                        tls.key().toFile(),
+                        tls.certificate().toFile(),
+                        tls.authority().toFile(),
+                        true));
         parameters.put(getRpcType().name(), this, GuardedTransport.class);
         return parameters;
     }

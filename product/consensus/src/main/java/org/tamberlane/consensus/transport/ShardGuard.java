@@ -179,7 +179,7 @@ public final class ShardGuard {
         Position last = lastPosition();
         long term = division.getInfo().getCurrentTerm();
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
-        return Messages.answer(probe, new Testimony(term, last, leads));
+        return Messages.answer(probe, new Testimony(Math.max(term, last.term()), last, leads));
     }
 
     private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply) {
