@@ -1,0 +1,43 @@
+package org.tamberlane.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.tamberlane.command.UserError;
+import org.tamberlane.consensus.storage.Durable;
+
+/** The layout of a ledger node's data folder. */
+public record DataDir(Path root) {
+    private static final int FORMAT = 1;
+
+    public Path log() {
+        return root.resolve("log");
+    }
+
+    public Path wins(int shard) {
+        return root.resolve("wins-" + shard);
+    }
+
+    public void requireUnused() {
+        if (Files.exists(log()) || Files.exists(wins(0))) {
+            throw new UserError(root + " already holds a ledger. To discard it, stop the node and empty the folder");
+        }
+    }
+
+    /** Records what the folder's contents depend on, or checks that it has not changed. */
+    public void claim(int shards) throws IOException {
+        Path file = Files.createDirectories(root).resolve("layout");
+        String layout = "format " + FORMAT + ", shards " + shards;
+        if (!Files.exists(file) || Files.size(file) == 0) {
+            Files.writeString(file, layout);
+            Durable.sync(file);
+        }
+        String found = Files.readString(file).strip();
+        if (!found.equals(layout)) {
+            throw new UserError("shards: %s was written with %s, and this node would use %s".formatted(root, found, layout));
+        }
+        Files.createDirectories(log());
+        Durable.sync(root);
+        Durable.sync(root.resolve(".."));
+    }
+}

@@ -1,0 +1,127 @@
+package org.tamberlane.ledger;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.AdminApi;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.consensus.Replica;
+import org.tamberlane.consensus.ReplicaSettings;
+import org.tamberlane.ledger.link.Inbound;
+import org.tamberlane.ledger.link.PeerCopies;
+import org.tamberlane.ledger.link.Peers;
+import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.ledger.shard.ShardLeader;
+import org.tamberlane.ledger.shard.ShardBooks;
+import org.tamberlane.ledger.shard.WallClock;
+import org.tamberlane.ledger.wins.Segments;
+import org.tamberlane.ledger.wins.WinLog;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.Service;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
+
+/** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
+public final class Ledger implements Service {
+    /** Bounds the replay after a restart to a few seconds. */
+    static final long SNAPSHOT_EVERY_BYTES = 128 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+
+    private final Node<LedgerConfig> node;
+    private final Replica<List<Result>> replica;
+    private final List<HostedShard> shards = new ArrayList<>();
+    private final List<WallClock> clocks = new ArrayList<>();
+
+    Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
+        this.node = node;
+        LedgerConfig self = node.self();
+        DataDir dataDir = new DataDir(self.dataDir());
+        dataDir.claim(node.fleet().shards());
+        Peers peers = new Peers(node);
+        List<ShardBooks> states = new ArrayList<>();
+        for (int shard = 0; shard < node.fleet().shards(); shard++) {
+            WinLog winLog = new WinLog(new Segments(dataDir.wins(shard)), new PeerCopies(peers, shard), onFailure);
+            states.add(new ShardBooks(shard, winLog, node.fleet().winRetention()));
+        }
+        replica = new Replica<>(replicaSettings(node.fleet(), self, snapshotEveryBytes), states, onFailure);
+        Inbound inbound = new Inbound(
+                (peer, message) -> shards.get(message.shard()).leader().receive(peer, message),
+                call -> shards.get(call.shard()).answer(call));
+        var settings = new BooksSettings(node.fleet().winWindow(), node.fleet().horizon());
+        LedgerMetrics metrics = new LedgerMetrics(node.metrics());
+        for (ShardBooks state : states) {
+            var log = replica.log(state.shard());
+            var leader = new ShardLeader(state, log, settings, inbound, metrics.commitSeconds(state.shard()));
+leader.start(onFailure);
+            var shard = new HostedShard(self.name(), state, log, leader, peers);
+            shards.add(shard);
+            clocks.add(new WallClock(self.name(), shard));
+            node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
+        }
+        metrics.watch(shards, replica);
+        node.links().listen(self.listenOn(self.linkPort()), inbound);
+        node.http().createContext("/", new AdminApi(shards, node::fleet));
+    }
+
+    /** Hands over each shard that this node leads, which costs less than an election, and stops. */
+    @Override
+    public void drain() throws IOException {
+        clocks.forEach(WallClock::close);
+        for (HostedShard shard : shards) {
+            handOver(shard);
+        }
+        close();
+    }
+
+    void close() throws IOException {
+        clocks.forEach(WallClock::close);
+        for (HostedShard shard : shards) {
+            shard.leader().close();
+            shard.books().winLog().close();
+        }
+        replica.close();
+    }
+
+    private void handOver(HostedShard shard) {
+        List<String> reachable = replica.reachablePeers();
+        List<String> members = shard.log().status().members();
+        // A neighbour is as near to the other replicas and to the brokers as this node was.
+        List<LedgerConfig> successors = node.fleet().ledgers().stream()
+                .filter(peer -> reachable.contains(peer.name()) && members.contains(peer.name()))
+                .sorted(Comparator.comparing(peer -> !peer.region().equals(node.self().region())))
+                .toList();
+        for (LedgerConfig successor : successors) {
+            if (shard.log().leadingTerm().isEmpty()) {
+                return;
+            }
+            try {
+                shard.log().handOver(successor.name());
+                LOG.info("Handed shard {} over to {}", shard.books().shard(), successor.name());
+            } catch (IOException e) {
+                LOG.warn("{} did not take over shard {}: {}", successor.name(), shard.books().shard(), e.getMessage());
+            }
+        }
+    }
+
+    private static ReplicaSettings replicaSettings(FleetConfig fleet, LedgerConfig self, long snapshotEveryBytes) {
+        Map<String, String> members = fleet.ledgers().stream()
+                .collect(Collectors.toMap(
+                        LedgerConfig::name,
+                        member -> fleet.route(self.region(), member.raftAddress()).toString()));
+        return new ReplicaSettings(
+                self.name(),
+                new DataDir(self.dataDir()).log(),
+                self.listenOn(self.raftPort()).resolve(),
+                members,
+                new ReplicaSettings.Tls(fleet.tls().caFile(), fleet.tls().certFile(), fleet.tls().keyFile()),
+                snapshotEveryBytes);
+    }
+}

@@ -1,0 +1,25 @@
+package org.tamberlane.ledger;
+
+import java.util.concurrent.Callable;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.ledger.operate.InitCommand;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.NodeOptions;
+import org.tamberlane.node.config.FleetConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "ledger",
+        description = "Runs one ledger node in the foreground, or operates the ledger.",
+        subcommands = {InitCommand.class})
+public final class LedgerCommand implements Subcommand, Callable<Integer> {
+    @Mixin
+    private NodeOptions options;
+
+    @Override
+    public Integer call() throws Exception {
+        Node.run(options, FleetConfig::ledger, node -> new Ledger(node, Ledger.SNAPSHOT_EVERY_BYTES, Node::crash));
+        return 0;
+    }
+}

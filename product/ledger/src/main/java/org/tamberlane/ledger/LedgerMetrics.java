@@ -1,0 +1,56 @@
+package org.tamberlane.ledger;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.ToDoubleFunction;
+import org.tamberlane.consensus.Replica;
+import org.tamberlane.ledger.shard.HostedShard;
+
+/** A ledger node's metrics. The only label is the shard. */
+final class LedgerMetrics {
+    private static final String PREFIX = "tamberlane_ledger_";
+
+    private final PrometheusRegistry registry;
+    private final Histogram commitSeconds;
+
+    LedgerMetrics(PrometheusRegistry registry) {
+        this.registry = registry;
+        this.commitSeconds = Histogram.builder()
+                .name(PREFIX + "commit_seconds")
+                .help("On the leader, from appending an entry to applying it.")
+                .labelNames("shard")
+                .classicOnly()
+                .classicUpperBounds(0.01, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2)
+                .register(registry);
+    }
+
+    DoubleConsumer commitSeconds(int shard) {
+        return commitSeconds.labelValues(String.valueOf(shard))::observe;
+    }
+
+    void watch(List<HostedShard> shards, Replica<?> replica) {
+        gauge(shards, "leader", "1 on the shard's leader.", shard -> shard.log().leadingTerm().isPresent() ? 1 : 0);
+        gauge(shards, "term", "The Raft term, which rises with each election.", shard -> shard.log().status().term());
+        gauge(shards, "gate_stage", "0 while polling peers after a start, 1 while catching up, then 2.", shard -> shard.log().status().stage().ordinal());
+        gauge(shards, "committed_index", "The last entry known here to be committed.", shard -> shard.log().status().committedIndex());
+        gauge(shards, "applied_index", "The last entry applied here.", shard -> shard.log().status().appliedIndex());
+        gauge(shards, "win_log_bytes", "The size of the wins kept here.", shard -> shard.books().winLog().endOffset() - shard.books().winLog().segments().firstOffset());
+        GaugeWithCallback.builder()
+                .name(PREFIX + "reachable_peers")
+                .help("How many other ledger nodes answer this one.")
+                .callback(gauge -> gauge.call(replica.reachablePeers().size()))
+                .register(registry);
+    }
+
+    private void gauge(List<HostedShard> shards, String name, String help, ToDoubleFunction<HostedShard> value) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames("shard")
+                .callback(gauge -> shards.forEach(shard -> gauge.call(value.applyAsDouble(shard), String.valueOf(shard.books().shard()))))
+                .register(registry);
+    }
+}

@@ -1,0 +1,72 @@
+package org.tamberlane.ledger.link;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.tamberlane.escrow.message.Outbox;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+
+/** The links that brokers and other ledger nodes have opened to this one, each known by its address. */
+public final class Inbound implements LinkListener, Outbox {
+    private final Map<String, Link> linksByPeer = new ConcurrentHashMap<>();
+    private final BiConsumer<String, Message> onMessage;
+    private final CallHandler onCall;
+
+    /** Carries out another ledger node's call, on a thread of its own. */
+    public interface CallHandler {
+        byte[] answer(PeerCall call) throws IOException, InterruptedException;
+    }
+
+    /** @param onMessage called on the links' thread, so it must not block */
+    public Inbound(BiConsumer<String, Message> onMessage, CallHandler onCall) {
+        this.onMessage = onMessage;
+        this.onCall = onCall;
+    }
+
+    public void broadcast(Message message) {
+        byte[] frame = Wire.encode(message);
+        linksByPeer.values().forEach(link -> link.send(frame));
+    }
+
+    @Override
+    public void send(String peer, Message message) {
+        Link link = linksByPeer.get(peer);
+        if (link != null) {
+            link.send(Wire.encode(message));
+        }
+    }
+
+    @Override
+    public void opened(Link link) {
+        linksByPeer.put(link.peer(), link);
+    }
+
+    @Override
+    public void received(Link link, byte[] frame) {
+        if (PeerCall.isOne(frame)) {
+            PeerCall call = PeerCall.decode(frame);
+            Thread.startVirtualThread(() -> link.send(answer(call).encode()));
+        } else {
+            onMessage.accept(link.peer(), Wire.decode(frame));
+        }
+    }
+
+    @Override
+    public void closed(Link link) {
+        linksByPeer.remove(link.peer(), link);
+    }
+
+    private PeerCall answer(PeerCall call) {
+        try {
+            return new PeerCall(call.id(), PeerCall.Kind.DONE, call.shard(), onCall.answer(call));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            byte[] reason = String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8);
+            return new PeerCall(call.id(), PeerCall.Kind.FAILED, call.shard(), reason);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package org.tamberlane.ledger.link;
+
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** A request from one ledger node to another, or its answer. Its first byte, zero, tells it from a broker's message. */
+public record PeerCall(long id, Kind kind, int shard, byte[] body) {
+    private static final int MARK = 0;
+    private static final int VERSION = 1;
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The order is part of the format. */
+    public enum Kind {
+        /** Answers with the result. */
+        DONE,
+        /** Answers with the reason. */
+        FAILED,
+        /** To the leader: commit a command. */
+        SUBMIT,
+        /** To the leader: make the voters those of the fleet file. */
+        ADOPT_MEMBERS,
+        /** To any replica: send win log blocks from an offset. */
+        FETCH_WINS
+    }
+
+    static boolean isOne(byte[] frame) {
+        return frame[0] == MARK;
+    }
+
+    static PeerCall decode(byte[] frame) {
+        WireReader in = new WireReader(frame, 1, frame.length).expectVersion("ledger call", VERSION);
+        return new PeerCall(in.number(), in.choice(KINDS), in.index(), in.bytes());
+    }
+
+    byte[] encode() {
+        WireWriter out = new WireWriter().number(MARK).number(VERSION);
+        return out.number(id).choice(kind).number(shard).bytes(body).toBytes();
+    }
+}

@@ -1,0 +1,97 @@
+package org.tamberlane.ledger.link;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+
+/** Calls to the other ledger nodes, over a link to each. Safe for any thread. */
+public final class Peers {
+    private final Map<String, Link> linksByName = new ConcurrentHashMap<>();
+    private final Map<Long, Waiting> waitingById = new ConcurrentHashMap<>();
+    private final AtomicLong lastId = new AtomicLong();
+
+    private record Waiting(Link link, CompletableFuture<PeerCall> answer) {}
+
+    public Peers(Node<LedgerConfig> node) {
+        for (LedgerConfig peer : node.fleet().ledgers()) {
+            if (!peer.name().equals(node.self().name())) {
+                node.dial(peer.linkAddress(), new Answers(peer.name()));
+            }
+        }
+    }
+
+    public List<String> connected() {
+        return List.copyOf(linksByName.keySet());
+    }
+
+    /** Returns the answer's body. After an exception, the call may still have been carried out. */
+    public byte[] call(String peer, PeerCall.Kind kind, int shard, byte[] body, Duration timeout)
+            throws IOException, InterruptedException {
+        Link link = linksByName.get(peer);
+        if (link == null) {
+            throw new IOException("no link to " + peer);
+        }
+        long id = lastId.incrementAndGet();
+        Waiting waiting = new Waiting(link, new CompletableFuture<>());
+        waitingById.put(id, waiting);
+        try {
+            if (!link.send(new PeerCall(id, kind, shard, body).encode())) {
+                throw new IOException("the link to " + peer + " is closed or full");
+            }
+            PeerCall answer = waiting.answer().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            if (answer.kind() != PeerCall.Kind.DONE) {
+                throw new IOException(peer + ": " + new String(answer.body(), StandardCharsets.UTF_8));
+            }
+            return answer.body();
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException(peer + " did not answer", e);
+        } finally {
+            waitingById.remove(id);
+        }
+    }
+
+    private final class Answers implements LinkListener {
+        private final String peer;
+
+        Answers(String peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public void opened(Link link) {
+            linksByName.put(peer, link);
+        }
+
+        @Override
+        public void received(Link link, byte[] frame) {
+            // The other frames announce leadership, for brokers.
+            if (PeerCall.isOne(frame)) {
+                PeerCall answer = PeerCall.decode(frame);
+                Waiting waiting = waitingById.get(answer.id());
+                if (waiting != null) {
+                    waiting.answer().complete(answer);
+                }
+            }
+        }
+
+        @Override
+        public void closed(Link link) {
+            linksByName.remove(peer, link);
+            waitingById.values().stream()
+                    .filter(waiting -> waiting.link().equals(link))
+                    .forEach(waiting -> waiting.answer().completeExceptionally(new IOException("link closed")));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package org.tamberlane.ledger.shard;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.ResultCodec;
+import org.tamberlane.consensus.LogStatus;
+import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.ledger.link.PeerCall;
+import org.tamberlane.ledger.link.PeerCopies;
+import org.tamberlane.ledger.link.Peers;
+
+/** One shard as this node serves it: reads from its own replica, and writes by way of the leader. Methods block. */
+public final class HostedShard implements Shard {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration RETRY = Duration.ofMillis(50);
+    /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
+    private static final Duration STALL = Duration.ofSeconds(3);
+
+    private final String self;
+    private final ShardBooks books;
+    private final ReplicatedLog<List<Result>> log;
+    private final ShardLeader leader;
+    private final Peers peers;
+
+    public HostedShard(String self, ShardBooks books, ReplicatedLog<List<Result>> log, ShardLeader leader, Peers peers) {
+        this.self = self;
+        this.books = books;
+        this.log = log;
+        this.leader = leader;
+        this.peers = peers;
+    }
+
+    public ShardBooks books() {
+        return books;
+    }
+
+    public ReplicatedLog<List<Result>> log() {
+        return log;
+    }
+
+    public ShardLeader leader() {
+        return leader;
+    }
+
+    @Override
+    public Result submit(Command command) {
+        return patiently(() -> submitOnce(command));
+    }
+
+    /** Tries once. After an exception the command may still commit. */
+    public Result submitOnce(Command command) throws IOException, InterruptedException {
+        String leaderName = leaderName();
+        if (leaderName.equals(self)) {
+            return commitHere(command);
+        }
+        byte[] bytes = CommandCodec.encode(List.of(command));
+        return ResultCodec.decode(peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), bytes, COMMIT_TIMEOUT)).getFirst();
+    }
+
+    @Override
+    public void catchUp() {
+        patiently(() -> {
+            try {
+                log.awaitCurrent().get();
+            } catch (ExecutionException e) {
+                throw new IOException(whyNotReady().orElse("no leader confirmed the read"), e);
+            }
+            if (!books.isWhole()) {
+                throw new IOException("this replica is fetching its win log");
+            }
+            if (books.awaitsRestore()) {
+                throw new IOException("the restore has not finished");
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public <T> T read(Function<Books, T> query) {
+        return books.withBooks(query);
+    }
+
+    @Override
+    public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
+        try {
+            books.scanWins(fromRow, visitor);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** Makes the voters those of the leader's fleet file. */
+    public void adoptConfiguredMembers() throws IOException, InterruptedException {
+        String leaderName = leaderName();
+        if (leaderName.equals(self)) {
+            log.adoptConfiguredMembers();
+        } else {
+            peers.call(leaderName, PeerCall.Kind.ADOPT_MEMBERS, books.shard(), new byte[0], MEMBER_CHANGE_TIMEOUT);
+        }
+    }
+
+    /** Carries out another ledger node's call. */
+    public byte[] answer(PeerCall call) throws IOException, InterruptedException {
+        return switch (call.kind()) {
+            case SUBMIT -> ResultCodec.encode(List.of(commitHere(CommandCodec.decode(call.body()).getFirst())));
+            case FETCH_WINS -> PeerCopies.serve(books.winLog().segments(), call.body());
+            case ADOPT_MEMBERS -> {
+                log.adoptConfiguredMembers();
+                yield new byte[0];
+            }
+            case DONE, FAILED -> throw new IOException("an answer is not a call");
+        };
+    }
+
+    public Optional<String> whyNotReady() {
+        LogStatus status = log.status();
+        return Optional.ofNullable(
+                switch (status.stage()) {
+                    case POLLING -> "this replica is waiting for its peers: it " + log.pollProgress();
+                    case CATCHING_UP -> "this replica is catching up";
+                    case OPEN -> {
+                        if (status.leader() == null) {
+                            yield "there is no leader";
+                        }
+                        if (!books.hasAppliedWithin(STALL)) {
+                            yield "nothing has committed here for " + STALL.toSeconds() + " s";
+                        }
+                        yield status.committedIndex() - status.appliedIndex() > 100 ? "this replica is replaying its log" : null;
+                    }
+                });
+    }
+
+    private String leaderName() throws IOException {
+        String name = log.status().leader();
+        if (name == null) {
+            throw new IOException(whyNotReady().orElse("there is no leader"));
+        }
+        return name;
+    }
+
+    private Result commitHere(Command command) throws IOException, InterruptedException {
+        try {
+            return leader.submit(command).get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("the leader did not confirm the write", e);
+        }
+    }
+
+    private <T> T patiently(Attempt<T> attempt) {
+        long startNanos = System.nanoTime();
+        try {
+            while (true) {
+                try {
+                    return attempt.run();
+                } catch (IOException e) {
+                    if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+                        throw new UnavailableException("shard " + books.shard() + ": " + e.getMessage(), e);
+                    }
+                    Thread.sleep(RETRY);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+
+    private interface Attempt<T> {
+        T run() throws IOException, InterruptedException;
+    }
+}

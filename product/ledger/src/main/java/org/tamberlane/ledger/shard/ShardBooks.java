@@ -1,0 +1,168 @@
+package org.tamberlane.ledger.shard;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.WinRow;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.consensus.ReplicatedState;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.ledger.wins.WinLog;
+
+/** One shard's books and win log, as the state behind its Raft log. A lock lets one thread at a time own the books. */
+public final class ShardBooks implements ReplicatedState<List<Result>> {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardBooks.class);
+    private static final int FORMAT = 1;
+
+    private final int shard;
+    private final WinLog winLog;
+    private final Duration winRetention;
+    /** Fair, so that a stream of admin queries can't keep an entry waiting. */
+    private final Lock lock = new ReentrantLock(true);
+
+    private final WireWriter rows = new WireWriter();
+    private Books books = new Books();
+    private volatile boolean awaitsRestore;
+    private volatile long appliedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+
+    /** The books at one entry, and the end of the win log that sums to them. */
+    public record Capture(Snapshot books, long winLogEnd, long wallMillis) {}
+
+    public ShardBooks(int shard, WinLog winLog, Duration winRetention) {
+        this.shard = shard;
+        this.winLog = winLog;
+        this.winRetention = winRetention;
+    }
+
+    /** Writes what precedes the books in a snapshot. */
+    public static void writeHeader(OutputStream out, long winLogEnd, boolean awaitsRestore) throws IOException {
+        DataOutputStream header = new DataOutputStream(out);
+        header.writeInt(FORMAT);
+        header.writeLong(winLogEnd);
+        header.writeBoolean(awaitsRestore);
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    public WinLog winLog() {
+        return winLog;
+    }
+
+    /** True from a backup's being read until the first leader has begun a new epoch on it. Nothing is served before. */
+    public boolean awaitsRestore() {
+        return awaitsRestore;
+    }
+
+    public <T> T withBooks(Function<Books, T> use) {
+        lock.lock();
+        try {
+            return use.apply(books);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public Capture capture() {
+        return withBooks(now -> new Capture(now.capture()::writeTo, winLog.endOffset(), now.reports().wallMillis()));
+    }
+
+    @Override
+    public List<Result> apply(byte[] entry) throws IOException {
+        List<Command> commands = CommandCodec.decode(entry);
+        winLog.awaitWhole();
+        lock.lock();
+        try {
+            List<Result> results = books.apply(commands, row -> row.write(rows));
+            if (rows.size() > 0) {
+                winLog.append(books.reports().wallMillis(), rows.toBytes());
+                rows.clear();
+            }
+            if (awaitsRestore && results.getFirst() instanceof Result.Restored restored) {
+                awaitsRestore = false;
+                LOG.warn("Shard {} was restored from a backup, and bidding is stopped: {}", shard, restored);
+            }
+            appliedNanos = System.nanoTime();
+            return results;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public Snapshot beginSnapshot() {
+        Capture capture = capture();
+        boolean stillAwaitsRestore = awaitsRestore;
+        return out -> {
+            writeHeader(out, capture.winLogEnd(), stillAwaitsRestore);
+            capture.books().writeTo(out);
+            winLog.syncAndExpire(capture.wallMillis() - winRetention.toMillis());
+        };
+    }
+
+    @Override
+    public void restore(InputStream snapshot) throws IOException {
+        DataInputStream header = new DataInputStream(snapshot);
+        int format = header.readInt();
+        if (format != FORMAT) {
+            throw new IOException("Snapshot format " + format + " is unknown; this version reads " + FORMAT);
+        }
+        long winLogEnd = header.readLong();
+        awaitsRestore = header.readBoolean();
+        replace(Books.read(snapshot), winLogEnd);
+    }
+
+    @Override
+    public void reset() {
+        awaitsRestore = false;
+        replace(new Books(), 0);
+    }
+
+    @Override
+    public boolean isWhole() {
+        return winLog.isWhole();
+    }
+
+    boolean hasAppliedWithin(Duration time) {
+        return System.nanoTime() - appliedNanos < time.toNanos();
+    }
+
+    /** A row's number is its block's offset plus its place in the block. */
+    void scanWins(long fromRow, Shard.WinVisitor visitor) throws IOException, InterruptedException {
+        winLog.scan(fromRow, winLog.endOffset(), block -> {
+            WireReader in = new WireReader(block.bytes(), block.rowsStart(), block.rowsEnd());
+            for (long row = block.offset(); !in.atEnd(); row++) {
+                WinRow win = WinRow.read(in);
+                if (row >= fromRow) {
+                    visitor.visit(row, win);
+                }
+            }
+        });
+    }
+
+    private void replace(Books replacement, long winLogEnd) {
+        winLog.awaitWhole();
+        lock.lock();
+        try {
+            books = replacement;
+            winLog.moveEnd(winLogEnd);
+        } finally {
+            lock.unlock();
+        }
+    }
+}

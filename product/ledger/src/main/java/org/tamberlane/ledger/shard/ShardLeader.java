@@ -1,0 +1,157 @@
+package org.tamberlane.ledger.shard;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.leader.Leader;
+import org.tamberlane.books.pacing.PlainPacer;
+import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.ledger.link.Inbound;
+
+/** Runs the books' {@link Leader} for as long as this replica leads the shard, on a thread of its own. */
+public final class ShardLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
+    private static final Duration TICK = Duration.ofMillis(5);
+    private static final long ANNOUNCE_NANOS = Duration.ofMillis(250).toNanos();
+    /** Over half a second's worth. Past it, messages wait in the leader's backlog, where renewals go first. */
+    private static final int MOST_ENTRIES_IN_FLIGHT = 32;
+
+    private static final int MOST_MESSAGES_WAITING = 4096;
+
+    private final ShardBooks books;
+    private final ReplicatedLog<List<Result>> log;
+    private final BooksSettings settings;
+    private final Inbound brokers;
+    private final DoubleConsumer commitSeconds;
+    private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
+    private final AtomicInteger entriesInFlight = new AtomicInteger();
+    private volatile @Nullable Office office;
+    private volatile boolean closed;
+    private long announcedNanos;
+
+    private record Received(String peer, Message message) {}
+
+    private record Office(long term, Leader leader) {}
+
+    public ShardLeader(
+            ShardBooks books,
+            ReplicatedLog<List<Result>> log,
+            BooksSettings settings,
+            Inbound brokers,
+            DoubleConsumer commitSeconds) {
+        this.books = books;
+        this.log = log;
+        this.settings = settings;
+        this.brokers = brokers;
+        this.commitSeconds = commitSeconds;
+    }
+
+    public void start(Consumer<Throwable> onFailure) {
+        Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
+            try {
+                while (!closed) {
+                    tick();
+                    Thread.sleep(office == null ? TICK.multipliedBy(4) : TICK);
+                }
+            } catch (InterruptedException | RuntimeException | Error e) {
+                onFailure.accept(e);
+            }
+        });
+    }
+
+    /** Takes a broker's message, or drops it: the broker repeats whatever gets no answer. */
+    public void receive(String peer, Message message) {
+        if (office != null) {
+            var _ = inbox.offer(new Received(peer, message));
+        }
+    }
+
+    public void close() {
+        closed = true;
+        office = null;
+    }
+
+    /** Commits one command in an entry of its own. */
+    CompletableFuture<Result> submit(Command command) {
+        Office held = office;
+        return held == null
+                ? CompletableFuture.failedFuture(new IOException("this replica does not lead the shard"))
+                : append(held.term(), List.of(command)).thenApply(List::getFirst);
+    }
+
+    private void tick() {
+        Office held = holdOffice();
+        if (held == null) {
+            inbox.clear();
+            return;
+        }
+        if (System.nanoTime() - announcedNanos >= ANNOUNCE_NANOS) {
+            announcedNanos = System.nanoTime();
+            brokers.broadcast(new Message.Leads(books.shard(), held.term()));
+        }
+        List<Command> entry = books.withBooks(_ -> nextEntry(held.leader()));
+        if (!entry.isEmpty()) {
+            var _ = append(held.term(), entry).thenAccept(results -> books.withBooks(_ -> {
+                held.leader().applied(results);
+                return results;
+            }));
+        }
+    }
+
+    private List<Command> nextEntry(Leader leader) {
+        for (Received next = inbox.poll(); next != null; next = inbox.poll()) {
+            leader.receive(next.peer(), next.message());
+        }
+        return entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT ? leader.poll(System.nanoTime()) : List.of();
+    }
+
+    private @Nullable Office holdOffice() {
+        OptionalLong term = log.leadingTerm();
+        Office held = office;
+        if (held != null && !term.equals(OptionalLong.of(held.term()))) {
+            LOG.info("No longer leading shard {}", books.shard());
+            office = null;
+        }
+        if (office == null && term.isPresent()) {
+            takeOffice(term.getAsLong());
+        }
+        return office;
+    }
+
+    private void takeOffice(long term) {
+        if (!books.awaitsRestore()) {
+            LOG.info("Leading shard {} in term {}", books.shard(), term);
+            announcedNanos = System.nanoTime() - ANNOUNCE_NANOS;
+            office = books.withBooks(now -> new Office(term, new Leader(now, settings, new PlainPacer(), brokers, System.nanoTime())));
+        } else if (entriesInFlight.get() == 0 && books.awaitsRestore()) {
+            var _ = append(term, List.of(new Command.Restore(System.currentTimeMillis())));
+        }
+    }
+
+    private CompletableFuture<List<Result>> append(long term, List<Command> commands) {
+        byte[] entry = CommandCodec.encode(commands);
+        long startNanos = System.nanoTime();
+        entriesInFlight.incrementAndGet();
+        return log.append(term, entry).whenComplete((_, failure) -> {
+            entriesInFlight.decrementAndGet();
+            if (failure == null) {
+                commitSeconds.accept((System.nanoTime() - startNanos) / 1e9);
+            }
+        });
+    }
+}

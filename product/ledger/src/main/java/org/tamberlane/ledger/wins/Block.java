@@ -1,0 +1,91 @@
+package org.tamberlane.ledger.wins;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The wins of one log entry. Every replica writes the same bytes at the same offset.
+ *
+ * <pre>
+ * checksum of the rest (4) | total length (4) | version (1) | own offset (8) | cluster's wall time (8) | rows
+ * </pre>
+ *
+ * @param bytes holds the block from {@code start}, among others
+ */
+public record Block(byte[] bytes, int start) {
+    static final int HEADER_BYTES = 25;
+    private static final byte VERSION = 1;
+    private static final int LENGTH_AT = 4;
+    private static final int VERSION_AT = 8;
+    private static final int OFFSET_AT = 9;
+    private static final int TIME_AT = 17;
+
+    static Block of(long offset, long timeMillis, byte[] rows) {
+        int length = HEADER_BYTES + rows.length;
+        ByteBuffer block = ByteBuffer.allocate(length).position(LENGTH_AT);
+        block.putInt(length).put(VERSION).putLong(offset).putLong(timeMillis).put(rows);
+        return new Block(block.putInt(0, checksum(block.array(), 0, length)).array(), 0);
+    }
+
+    /** The whole, undamaged blocks at the start of {@code bytes}, which should lie at {@code offset}. */
+    public static List<Block> parse(byte[] bytes, long offset) {
+        List<Block> blocks = new ArrayList<>();
+        for (int start = 0; bytes.length - start >= HEADER_BYTES; ) {
+            Block block = new Block(bytes, start);
+            if (!block.isSoundAt(offset + start)) {
+                break;
+            }
+            blocks.add(block);
+            start += block.length();
+        }
+        return blocks;
+    }
+
+    /** The bytes of neighbouring blocks that came from one {@link #parse}. */
+    public static byte[] join(List<Block> blocks) {
+        return blocks.isEmpty()
+                ? new byte[0]
+                : Arrays.copyOfRange(blocks.getFirst().bytes, blocks.getFirst().start, blocks.getLast().rowsEnd());
+    }
+
+    public long offset() {
+        return ByteBuffer.wrap(bytes).getLong(start + OFFSET_AT);
+    }
+
+    public long endOffset() {
+        return offset() + length();
+    }
+
+    public int rowsStart() {
+        return start + HEADER_BYTES;
+    }
+
+    public int rowsEnd() {
+        return start + length();
+    }
+
+    int length() {
+        return ByteBuffer.wrap(bytes).getInt(start + LENGTH_AT);
+    }
+
+    long timeMillis() {
+        return ByteBuffer.wrap(bytes).getLong(start + TIME_AT);
+    }
+
+    private boolean isSoundAt(long offset) {
+        return length() >= HEADER_BYTES
+                && length() <= bytes.length - start
+                && bytes[start + VERSION_AT] == VERSION
+                && offset() == offset
+                && ByteBuffer.wrap(bytes).getInt(start) == checksum(bytes, start, length());
+    }
+
+    private static int checksum(byte[] bytes, int start, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, start + LENGTH_AT, length - LENGTH_AT);
+        return (int) crc.getValue();
+    }
+}

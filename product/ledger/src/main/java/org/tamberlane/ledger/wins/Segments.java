@@ -1,0 +1,155 @@
+package org.tamberlane.ledger.wins;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.storage.Durable;
+
+/**
+ * The files of a win log, each named by the offset of its first {@link Block}. A block has one place, so writing it
+ * again changes nothing, and nothing is ever truncated. Safe for any thread.
+ */
+public final class Segments implements Closeable {
+    private static final int READ_BYTES = 4 << 20;
+
+    private static final String SUFFIX = ".wins";
+    private static final long SEGMENT_BYTES = 64 << 20;
+    private static final long SEGMENT_MILLIS = Duration.ofHours(1).toMillis();
+
+    private final Path folder;
+    private final NavigableSet<Long> starts = new ConcurrentSkipListSet<>();
+    private final Set<Long> unsyncedStarts = new HashSet<>();
+    private @Nullable RandomAccessFile writing;
+    private long writingStart = -1;
+    private long writingSinceMillis;
+
+    public Segments(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        try (Stream<Path> files = Files.list(folder)) {
+            files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("\\d+\\" + SUFFIX))
+                    .forEach(name -> starts.add(Long.parseLong(name.replace(SUFFIX, ""))));
+        }
+    }
+
+    /** The offset of the oldest block kept. */
+    public long firstOffset() {
+        return Objects.requireNonNullElse(starts.ceiling(0L), 0L);
+    }
+
+    /** The offset of a block at or before {@code offset}, or else the first. */
+    long boundaryAtOrBefore(long offset) {
+        return Objects.requireNonNullElse(starts.floor(offset), firstOffset());
+    }
+
+    /** A few megabytes of sound blocks from {@code offset}; none if the block there is missing or damaged. */
+    public List<Block> read(long offset) throws IOException {
+        Long start = starts.floor(offset);
+        if (start == null || !Files.exists(path(start))) {
+            return List.of();
+        }
+        try (RandomAccessFile file = new RandomAccessFile(path(start).toFile(), "r")) {
+            long left = file.length() - (offset - start);
+            if (left < Block.HEADER_BYTES) {
+                return List.of();
+            }
+            byte[] bytes = read(file, offset - start, Math.min(left, READ_BYTES));
+            int firstLength = new Block(bytes, 0).length();
+            boolean firstIsLonger = firstLength > bytes.length && firstLength <= left;
+            return Block.parse(firstIsLonger ? read(file, offset - start, firstLength) : bytes, offset);
+        }
+    }
+
+    public synchronized void write(Block block) throws IOException {
+        Long start = starts.floor(block.offset());
+        RandomAccessFile file = open(start == null ? block.offset() : start, block);
+        boolean isFull = block.offset() - writingStart >= SEGMENT_BYTES
+                || block.timeMillis() - writingSinceMillis >= SEGMENT_MILLIS;
+        if (isFull && block.offset() >= writingStart + file.length()) {
+            file = open(block.offset(), block);
+        }
+        file.seek(block.offset() - writingStart);
+        file.write(block.bytes(), block.start(), block.length());
+        unsyncedStarts.add(writingStart);
+    }
+
+    /** Makes all earlier writes durable, without holding up later ones. */
+    public void sync() throws IOException {
+        synchronized (starts) {
+            List<Long> written;
+            synchronized (this) {
+                written = new ArrayList<>(unsyncedStarts);
+                unsyncedStarts.clear();
+            }
+            written.retainAll(starts);
+            for (long start : written) {
+                Durable.sync(path(start));
+            }
+            Durable.sync(folder);
+            Durable.sync(Objects.requireNonNull(folder.getParent()));
+        }
+    }
+
+    /** Deletes the files in which every block is older than {@code timeMillis}, except the newest file. */
+    void expireBefore(long timeMillis) throws IOException {
+        for (Long next = starts.higher(firstOffset()); next != null; next = starts.higher(next)) {
+            List<Block> blocks = read(next);
+            if (blocks.isEmpty() || blocks.getFirst().timeMillis() >= timeMillis) {
+                return;
+            }
+            dropBefore(next);
+        }
+    }
+
+    /** Deletes the files that start before {@code offset}. */
+    void dropBefore(long offset) throws IOException {
+        synchronized (starts) {
+            for (long start : starts.headSet(offset)) {
+                starts.remove(start);
+                Files.deleteIfExists(path(start));
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (writing != null) {
+            writing.close();
+            writing = null;
+        }
+    }
+
+    private RandomAccessFile open(long start, Block next) throws IOException {
+        if (writing == null || writingStart != start) {
+            close();
+            writing = new RandomAccessFile(path(start).toFile(), "rw");
+            writingStart = start;
+            writingSinceMillis = next.timeMillis();
+            starts.add(start);
+        }
+        return writing;
+    }
+
+    private Path path(long start) {
+        return folder.resolve("%019d%s".formatted(start, SUFFIX));
+    }
+
+    private static byte[] read(RandomAccessFile file, long position, long length) throws IOException {
+        byte[] bytes = new byte[(int) length];
+        file.seek(position);
+        file.readFully(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,169 @@
+package org.tamberlane.ledger.wins;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard's wins, in the order in which they were charged. Its end offset is part of the replicated state: it is
+ * synced only for a snapshot, and after a crash the Raft log writes the same blocks again. Blocks that are missing, as
+ * after another replica's snapshot, or damaged, are fetched from the other replicas.
+ */
+public final class WinLog implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(WinLog.class);
+    private static final Duration RETRY = Duration.ofMillis(200);
+
+    private final Segments segments;
+    private final Copies copies;
+    private final Consumer<Throwable> onFailure;
+    private volatile long endOffset;
+    /** Everything before this is believed to be on disk. It trails the end only while blocks are being fetched. */
+    private volatile long wholeOffset;
+
+    private volatile boolean closed;
+    private boolean moved;
+    private @Nullable Thread filler;
+
+    public WinLog(Segments segments, Copies copies, Consumer<Throwable> onFailure) {
+        this.segments = segments;
+        this.copies = copies;
+        this.onFailure = onFailure;
+    }
+
+    public long endOffset() {
+        return endOffset;
+    }
+
+    public boolean isWhole() {
+        return wholeOffset >= endOffset;
+    }
+
+    /** For the applying thread: takes the end from a snapshot, and starts to fetch what is missing before it. */
+    public void moveEnd(long offset) {
+        awaitWhole();
+        // After a start, only the last file can be short: files are filled in order and synced before a snapshot.
+        long trusted = moved && endOffset > 0 ? endOffset : segments.boundaryAtOrBefore(moved ? 0 : offset - 1);
+        moved = true;
+        wholeOffset = Math.min(trusted, offset);
+        endOffset = offset;
+        filler = Thread.ofPlatform().name("win-log-fill").daemon().start(this::fill);
+    }
+
+    /** For the applying thread: waits until nothing is missing, or the log is closed. */
+    public void awaitWhole() {
+        try {
+            if (filler != null) {
+                filler.join();
+                filler = null;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted while fetching the win log", e);
+        }
+    }
+
+    /** For the applying thread, when the log is whole. */
+    public void append(long timeMillis, byte[] rows) throws IOException {
+        if (!isWhole()) {
+            throw new IOException("The win log was closed before it was whole");
+        }
+        Block block = Block.of(endOffset, timeMillis, rows);
+        segments.write(block);
+        wholeOffset = block.endOffset();
+        endOffset = block.endOffset();
+    }
+
+    /** Visits the blocks still kept that end after {@code from}, up to {@code to}, which was once the end offset. */
+    public void scan(long from, long to, BlockVisitor visitor) throws IOException, InterruptedException {
+        for (long offset = segments.boundaryAtOrBefore(from); offset < to; ) {
+            List<Block> blocks = segments.read(offset);
+            if (blocks.isEmpty()) {
+                blocks = repair(offset);
+            }
+            for (Block block : blocks) {
+                if (block.endOffset() > from && block.offset() < to) {
+                    visitor.visit(block);
+                }
+            }
+            offset = blocks.getLast().endOffset();
+        }
+    }
+
+    /** Makes the log durable up to its present end, and lets go of wins from before {@code oldestMillis}. */
+    public void syncAndExpire(long oldestMillis) throws IOException {
+        segments.sync();
+        segments.expireBefore(oldestMillis);
+    }
+
+    public Segments segments() {
+        return segments;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        segments.close();
+    }
+
+    private List<Block> repair(long offset) throws IOException, InterruptedException {
+        List<Block> blocks = copies.fetch(offset).orElse(List.of());
+        if (blocks.isEmpty() || blocks.getFirst().offset() != offset) {
+            throw new IOException("The win log is damaged or has expired at offset " + offset + ", and no replica has it");
+        }
+        LOG.warn("Repairing the win log at offset {} from another replica", offset);
+        store(blocks);
+        return blocks;
+    }
+
+    private void fill() {
+        try {
+            long missingFrom = -1;
+            while (!isWhole() && !closed) {
+                List<Block> blocks = segments.read(wholeOffset);
+                if (blocks.isEmpty()) {
+                    if (missingFrom < 0) {
+                        missingFrom = wholeOffset;
+                        LOG.info("Fetching {} bytes of the win log from other replicas", endOffset - missingFrom);
+                    }
+                    blocks = fetch();
+                }
+                if (!blocks.isEmpty()) {
+                    wholeOffset = Math.min(endOffset, blocks.getLast().endOffset());
+                }
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    private List<Block> fetch() throws IOException, InterruptedException {
+        Optional<List<Block>> fetched = copies.fetch(wholeOffset);
+        if (fetched.isEmpty()) {
+            Thread.sleep(RETRY);
+            return List.of();
+        }
+        if (fetched.get().getFirst().offset() > wholeOffset) {
+            segments.dropBefore(fetched.get().getFirst().offset());
+        }
+        store(fetched.get());
+        return fetched.get();
+    }
+
+    private void store(List<Block> blocks) throws IOException {
+        for (Block block : blocks) {
+            segments.write(block);
+        }
+        segments.sync();
+    }
+
+    /** Takes one block of a scan. */
+    public interface BlockVisitor {
+        void visit(Block block) throws IOException;
+    }
+}

@@ -1,0 +1,136 @@
+package org.tamberlane.ledger.wins;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WinLogTest {
+    private static final long HOUR = Duration.ofHours(1).toMillis();
+    private static final Copies NOBODY = _ -> Optional.empty();
+
+    @TempDir
+    private Path folder;
+
+    private WinLog source;
+
+    @BeforeEach
+    void writeThreeHours() throws IOException {
+        source = open("source", NOBODY);
+        source.append(0, "a".getBytes(UTF_8));
+        source.append(1, "b".getBytes(UTF_8));
+        source.append(HOUR, "c".getBytes(UTF_8));
+        source.append(2 * HOUR, "d".getBytes(UTF_8));
+    }
+
+    @Test
+    void aReplayAfterACrashWritesNothingTwice() throws Exception {
+        long snapshotEnd = source.endOffset();
+        source.append(2 * HOUR, "e".getBytes(UTF_8));
+        source.append(2 * HOUR, "torn".getBytes(UTF_8));
+        cut(files("source").getLast(), 2);
+
+        WinLog restarted = open("source", NOBODY);
+        restarted.moveEnd(snapshotEnd);
+        restarted.awaitWhole();
+        assertThat(rows(restarted, 0)).isEqualTo("abcd");
+        restarted.append(2 * HOUR, "e".getBytes(UTF_8));
+        restarted.append(2 * HOUR, "torn".getBytes(UTF_8));
+
+        assertThat(rows(restarted, 0)).isEqualTo("abcdetorn");
+    }
+
+    @Test
+    void aScanResumesFromAnyOffset() throws Exception {
+        assertThat(rows(source, Block.HEADER_BYTES)).isEqualTo("abcd");
+        assertThat(rows(source, Block.HEADER_BYTES + 1)).isEqualTo("bcd");
+        assertThat(rows(source, source.endOffset())).isEmpty();
+    }
+
+    @Test
+    void aBlockLargerThanOneReadIsReadWhole() throws Exception {
+        source.append(2 * HOUR, "x".repeat(5 << 20).getBytes(UTF_8));
+
+        assertThat(rows(source, 0)).hasSize(4 + (5 << 20));
+    }
+
+    @Test
+    void aRebuiltReplicaFetchesWhatRetentionHasKept() throws Exception {
+        source.syncAndExpire(HOUR + 1);
+        assertThat(rows(source, 0)).isEqualTo("cd");
+
+        WinLog rebuilt = copyOfSource();
+
+        assertThat(rows(rebuilt, 0)).isEqualTo("cd");
+    }
+
+    @Test
+    void retentionKeepsAFileUntilAllOfItIsOld() throws Exception {
+        source.syncAndExpire(1);
+
+        assertThat(rows(source, 0)).isEqualTo("abcd");
+    }
+
+    @Test
+    void damageIsRepairedFromAnotherReplicaOrElseFailsTheScan() throws Exception {
+        WinLog copy = copyOfSource();
+        cut(files("copy").getFirst(), 1);
+        Files.delete(files("copy").get(1));
+        assertThat(rows(copy, 0)).isEqualTo("abcd");
+
+        try (RandomAccessFile file = new RandomAccessFile(files("source").getFirst().toFile(), "rw")) {
+            file.seek(Block.HEADER_BYTES);
+            file.write('z');
+        }
+        assertThatThrownBy(() -> rows(source, 0)).hasMessageContaining("damaged");
+    }
+
+    private WinLog copyOfSource() throws IOException {
+        WinLog copy = open("copy", offset -> {
+            try {
+                return Optional.of(source.segments().read(Math.max(offset, source.segments().firstOffset())));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        copy.moveEnd(source.endOffset());
+        copy.awaitWhole();
+        assertThat(copy.isWhole()).isTrue();
+        return copy;
+    }
+
+    private WinLog open(String name, Copies copies) throws IOException {
+        return new WinLog(new Segments(folder.resolve(name)), copies, Throwable::printStackTrace);
+    }
+
+    private List<Path> files(String name) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(name))) {
+            return files.sorted().toList();
+        }
+    }
+
+    private static void cut(Path path, int bytes) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.setLength(file.length() - bytes);
+        }
+    }
+
+    private static String rows(WinLog log, long from) throws Exception {
+        List<String> rows = new ArrayList<>();
+        log.scan(from, log.endOffset(), block -> rows.add(new String(block.bytes(), block.rowsStart(), block.rowsEnd() - block.rowsStart(), UTF_8)));
+        return String.join("", rows);
+    }
+}
