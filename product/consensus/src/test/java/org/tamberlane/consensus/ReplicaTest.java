@@ -157,7 +157,7 @@ class ReplicaTest {
         cluster.start("f");
         cluster.commit(10, 4);
 
-        cluster.log(cluster.leader()).adoptConfiguredMembers();
+        cluster.log(cluster.leader()).setMembers(cluster.members.keySet());
         cluster.assertNothingLost();
         await().atMost(PATIENCE).ignoreExceptions().until(() -> {
             cluster.log(cluster.leader()).handOver("f");

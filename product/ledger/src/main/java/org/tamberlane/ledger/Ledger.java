@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.AdminApi;
+import org.tamberlane.admin.http.Router;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
@@ -69,6 +70,8 @@ leader.start(onFailure);
         metrics.watch(shards, replica);
         node.links().listen(self.listenOn(self.linkPort()), inbound);
         node.http().createContext("/", new AdminApi(shards, node::fleet));
+        var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers).routes();
+        node.http().createContext(LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
     }
 
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */

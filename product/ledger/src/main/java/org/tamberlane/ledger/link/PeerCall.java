@@ -17,8 +17,8 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body) {
         FAILED,
         /** To the leader: commit a command. */
         SUBMIT,
-        /** To the leader: make the voters those of the fleet file. */
-        ADOPT_MEMBERS,
+        /** To the leader: change the voters. */
+        SET_MEMBERS,
         /** To any replica: send win log blocks from an offset. */
         FETCH_WINS
     }

@@ -5,6 +5,9 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,6 +33,8 @@ public final class HostedShard implements Shard {
     private static final Duration RETRY = Duration.ofMillis(50);
     /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
     private static final Duration STALL = Duration.ofSeconds(3);
+
+    private static final String NOT_IN_SERVICE = "the ledger is starting";
 
     private final String self;
     private final ShardBooks books;
@@ -59,6 +64,9 @@ public final class HostedShard implements Shard {
 
     @Override
     public Result submit(Command command) {
+        if (!books.isInService()) {
+            catchUp();
+        }
         return patiently(() -> submitOnce(command));
     }
 
@@ -83,8 +91,8 @@ public final class HostedShard implements Shard {
             if (!books.isWhole()) {
                 throw new IOException("this replica is fetching its win log");
             }
-            if (books.awaitsRestore()) {
-                throw new IOException("the restore has not finished");
+            if (!books.isInService()) {
+                throw new IOException(NOT_IN_SERVICE);
             }
             return true;
         });
@@ -105,13 +113,14 @@ public final class HostedShard implements Shard {
         }
     }
 
-    /** Makes the voters those of the leader's fleet file. */
-    public void adoptConfiguredMembers() throws IOException, InterruptedException {
+    /** Changes the voters. The leader must have been started with just these in its fleet file. */
+    public void setMembers(Set<String> names) throws IOException, InterruptedException {
         String leaderName = leaderName();
         if (leaderName.equals(self)) {
-            log.adoptConfiguredMembers();
+            log.setMembers(names);
         } else {
-            peers.call(leaderName, PeerCall.Kind.ADOPT_MEMBERS, books.shard(), new byte[0], MEMBER_CHANGE_TIMEOUT);
+            byte[] body = new WireWriter().list(names, WireWriter::text).toBytes();
+            peers.call(leaderName, PeerCall.Kind.SET_MEMBERS, books.shard(), body, MEMBER_CHANGE_TIMEOUT);
         }
     }
 
@@ -120,8 +129,8 @@ public final class HostedShard implements Shard {
         return switch (call.kind()) {
             case SUBMIT -> ResultCodec.encode(List.of(commitHere(CommandCodec.decode(call.body()).getFirst())));
             case FETCH_WINS -> PeerCopies.serve(books.winLog().segments(), call.body());
-            case ADOPT_MEMBERS -> {
-                log.adoptConfiguredMembers();
+            case SET_MEMBERS -> {
+                log.setMembers(Set.copyOf(new WireReader(call.body()).list(WireReader::text)));
                 yield new byte[0];
             }
             case DONE, FAILED -> throw new IOException("an answer is not a call");
@@ -137,6 +146,9 @@ public final class HostedShard implements Shard {
                     case OPEN -> {
                         if (status.leader() == null) {
                             yield "there is no leader";
+                        }
+                        if (!books.isInService()) {
+                            yield NOT_IN_SERVICE;
                         }
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";

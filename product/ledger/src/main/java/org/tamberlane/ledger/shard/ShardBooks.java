@@ -37,6 +37,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private final WireWriter rows = new WireWriter();
     private Books books = new Books();
     private volatile boolean awaitsRestore;
+    private volatile boolean knowsDate;
     private volatile long appliedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
 
     /** The books at one entry, and the end of the win log that sums to them. */
@@ -97,6 +98,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
                 awaitsRestore = false;
                 LOG.warn("Shard {} was restored from a backup, and bidding is stopped: {}", shard, restored);
             }
+            knowsDate = books.reports().wallMillis() > 0;
             appliedNanos = System.nanoTime();
             return results;
         } finally {
@@ -138,6 +140,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return winLog.isWhole();
     }
 
+    /** False until the books know the date, without which a campaign has no day, and any restore has finished. */
+    boolean isInService() {
+        return knowsDate && !awaitsRestore;
+    }
+
     boolean hasAppliedWithin(Duration time) {
         return System.nanoTime() - appliedNanos < time.toNanos();
     }
@@ -160,6 +167,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lock.lock();
         try {
             books = replacement;
+            knowsDate = books.reports().wallMillis() > 0;
             winLog.moveEnd(winLogEnd);
         } finally {
             lock.unlock();

@@ -1,5 +1,10 @@
 package org.tamberlane.ledger.wins;
 
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +54,21 @@ public record Block(byte[] bytes, int start) {
         return blocks.isEmpty()
                 ? new byte[0]
                 : Arrays.copyOfRange(blocks.getFirst().bytes, blocks.getFirst().start, blocks.getLast().rowsEnd());
+    }
+
+    /** The next block of a stream whose bytes are known to be undamaged, or null at its end. */
+    public static @Nullable Block readFrom(InputStream in) throws IOException {
+        byte[] header = in.readNBytes(HEADER_BYTES);
+        if (header.length == 0) {
+            return null;
+        }
+        byte[] bytes = Arrays.copyOf(header, new Block(header, 0).length());
+        new DataInputStream(in).readFully(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+        return new Block(bytes, 0);
+    }
+
+    public void writeTo(OutputStream out) throws IOException {
+        out.write(bytes, start, length());
     }
 
     public long offset() {

@@ -1,4 +1,4 @@
-package org.tamberlane.ledger.operate;
+package org.tamberlane.ledger.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;

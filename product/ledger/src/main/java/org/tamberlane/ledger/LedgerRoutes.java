@@ -1,0 +1,109 @@
+package org.tamberlane.ledger;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.consensus.LogStatus;
+import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.ledger.backup.Backup;
+import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.node.config.AdminToken.Role;
+
+/** The calls behind the {@code ledger} commands. */
+record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers) {
+    static final String PATH = "/v1/ledger/";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerRoutes.class);
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(PATH + "members", this::members),
+                new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), this::replace),
+                new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
+                new Route("GET", PATH + "backup", Role.OPERATE, List.of(), this::backup));
+    }
+
+    /** This node's own view, which needs no leader. */
+    private void members(Call call) throws IOException {
+        ObjectNode view = JsonNodeFactory.instance.objectNode().put("node", self);
+        reachablePeers.get().forEach(view.putArray("reachable")::add);
+        ArrayNode rows = view.putArray("shards");
+        for (HostedShard shard : shards) {
+            LogStatus status = shard.log().status();
+            ObjectNode row = rows.addObject()
+                    .put("shard", shard.books().shard())
+                    .put("term", status.term())
+                    .put("leader", status.leader())
+                    .put("applied_index", status.appliedIndex())
+                    .put("state", shard.whyNotReady().orElse("ready"));
+            status.members().forEach(row.putArray("members")::add);
+        }
+        call.reply().json(200, view);
+    }
+
+    private void replace(Call call) throws IOException {
+        String leaving = required(call, "old");
+        String joining = required(call, "new");
+        for (HostedShard shard : shards) {
+            shard.catchUp();
+            Set<String> members = new TreeSet<>(shard.log().status().members());
+            if (!members.remove(leaving) && !members.contains(joining)) {
+                throw Problem.invalid("old", leaving + " is not a member; the members are " + members);
+            }
+            members.add(joining);
+            try {
+                shard.setMembers(members);
+                shard.catchUp();
+            } catch (IOException | InterruptedException e) {
+                throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
+            }
+        }
+        LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
+        members(call);
+    }
+
+    private void vouch(Call call) throws IOException {
+        if (!required(call, "node").equals(self)) {
+            // So that a client with several URLs goes on to the right one.
+            throw new UnavailableException("this node is " + self);
+        }
+        for (HostedShard shard : shards) {
+            try {
+                if (shard.log().status().stage() != Gate.Stage.OPEN) {
+                    shard.log().vouch();
+                    LOG.warn("{} vouched for this node's log of shard {}", call.actor(), shard.books().shard());
+                }
+            } catch (IOException e) {
+                throw new Problem(Problem.Status.STALE, e.getMessage());
+            }
+        }
+        members(call);
+    }
+
+    private void backup(Call call) throws IOException {
+        Instant takenAt = Instant.now();
+        shards.forEach(HostedShard::catchUp);
+        try {
+            Backup.write(shards, takenAt, call.reply().stream("application/zip"));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+
+    private static String required(Call call, String name) {
+        return call.query().text(name).orElseThrow(() -> Problem.invalid(name, "is required"));
+    }
+}

@@ -1,0 +1,108 @@
+package org.tamberlane.ledger.backup;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.tamberlane.command.UserError;
+import org.tamberlane.consensus.Replica;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.ledger.DataDir;
+import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.ledger.shard.ShardBooks;
+import org.tamberlane.ledger.wins.Block;
+import org.tamberlane.ledger.wins.Segments;
+
+/**
+ * A zip file of the whole ledger: for each shard {@code N/books} and {@code N/wins}, then {@code manifest}. The manifest
+ * comes last, so a file that broke off has none.
+ */
+public final class Backup {
+    private static final String MANIFEST = "manifest";
+    private static final String BOOKS = "books";
+    private static final String WINS = "wins";
+    private static final int BUFFER_BYTES = 1 << 16;
+    /** More elections than the lost cluster can have held, so that brokers prefer the restored one's leaders. */
+    private static final long TERMS_SKIPPED = 1_000_000;
+
+    private Backup() {}
+
+    /** Writes shards that have just caught up, and leaves the stream open. */
+    public static void write(List<HostedShard> shards, Instant takenAt, OutputStream out) throws IOException, InterruptedException {
+        ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+        zip.setLevel(Deflater.BEST_SPEED);
+        List<Manifest.Shard> written = new ArrayList<>();
+        for (HostedShard shard : shards) {
+            zip.putNextEntry(new ZipEntry(written.size() + "/" + BOOKS));
+            ShardBooks.Capture capture = shard.books().capture();
+            capture.books().writeTo(zip);
+            zip.putNextEntry(new ZipEntry(written.size() + "/" + WINS));
+            shard.books().winLog().scan(0, capture.winLogEnd(), block -> block.writeTo(zip));
+            written.add(new Manifest.Shard(shard.log().status().term(), capture.winLogEnd()));
+        }
+        zip.putNextEntry(new ZipEntry(MANIFEST));
+        zip.write(new Manifest(takenAt, written).encode());
+        zip.finish();
+        zip.flush();
+    }
+
+    /** Reads all of a backup against its checksums. */
+    public static Manifest verify(Path file) {
+        try (ZipInputStream zip = open(file)) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (entry.getName().equals(MANIFEST)) {
+                    return Manifest.decode(zip.readAllBytes());
+                }
+            }
+            throw new UserError(file + " is not a whole backup of a ledger");
+        } catch (IOException | MalformedException e) {
+            throw new UserError(file + " can't be read as a backup: " + e, e);
+        }
+    }
+
+    /** Prepares an unused data folder to found a cluster that starts from the backup. */
+    public static Manifest restore(Path file, DataDir dataDir, int shards) throws IOException {
+        dataDir.requireUnused();
+        Manifest manifest = verify(file);
+        if (manifest.shards().size() != shards) {
+            throw new UserError("shards: the backup has " + manifest.shards().size() + ", and the fleet file " + shards);
+        }
+        dataDir.claim(shards);
+        try (ZipInputStream zip = open(file)) {
+            for (int shard = 0; shard < shards; shard++) {
+                Manifest.Shard saved = manifest.shards().get(shard);
+                zip.getNextEntry();
+                Replica.seed(dataDir.log(), shard, saved.term() + TERMS_SKIPPED, out -> {
+                    ShardBooks.writeHeader(out, saved.winLogEnd(), true);
+                    zip.transferTo(out);
+                });
+                zip.getNextEntry();
+                restoreWins(zip, dataDir.wins(shard));
+            }
+        }
+        Replica.found(dataDir.log(), shards);
+        return manifest;
+    }
+
+    private static void restoreWins(ZipInputStream zip, Path folder) throws IOException {
+        try (Segments segments = new Segments(folder)) {
+            for (Block block = Block.readFrom(zip); block != null; block = Block.readFrom(zip)) {
+                segments.write(block);
+            }
+            segments.sync();
+        }
+    }
+
+    private static ZipInputStream open(Path file) throws IOException {
+        return new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
+    }
+}
