@@ -3,9 +3,9 @@ package org.tamberlane.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
@@ -90,7 +90,8 @@ public final class ReplicatedLog<R> {
     /** On the leader, whose settings must name the same members. Returns when new ones have caught up and may vote. */
     public void setMembers(Set<String> names) throws IOException {
         if (!names.equals(settings.members().keySet())) {
-            throw new IOException("the leader, %s, was started with the members %s, not %s".formatted(settings.name(), new TreeSet<>(settings.members().keySet()), new TreeSet<>(names)));
+            throw new IOException("the leader, %s, was started with the members %s, not %s"
+                    .formatted(settings.name(), new TreeSet<>(settings.members().keySet()), new TreeSet<>(names)));
         }
         check(division.getRaftServer()
                 .setConfiguration(new SetConfigurationRequest(

@@ -34,7 +34,8 @@ public record DataDir(Path root) {
         }
         String found = Files.readString(file).strip();
         if (!found.equals(layout)) {
-            throw new UserError("shards: %s was written with %s, and this node would use %s".formatted(root, found, layout));
+            throw new UserError(
+                    "shards: %s was written with %s, and this node would use %s".formatted(root, found, layout));
         }
         Files.createDirectories(log());
         Durable.sync(root);

@@ -19,8 +19,8 @@ import org.tamberlane.ledger.link.Inbound;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
 import org.tamberlane.ledger.shard.HostedShard;
-import org.tamberlane.ledger.shard.ShardLeader;
 import org.tamberlane.ledger.shard.ShardBooks;
+import org.tamberlane.ledger.shard.ShardLeader;
 import org.tamberlane.ledger.shard.WallClock;
 import org.tamberlane.ledger.wins.Segments;
 import org.tamberlane.ledger.wins.WinLog;
@@ -61,7 +61,7 @@ public final class Ledger implements Service {
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
             var leader = new ShardLeader(state, log, settings, inbound, metrics.commitSeconds(state.shard()));
-leader.start(onFailure);
+            leader.start(onFailure);
             var shard = new HostedShard(self.name(), state, log, leader, peers);
             shards.add(shard);
             clocks.add(new WallClock(self.name(), shard));
@@ -71,7 +71,9 @@ leader.start(onFailure);
         node.links().listen(self.listenOn(self.linkPort()), inbound);
         node.http().createContext("/", new AdminApi(shards, node::fleet));
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers).routes();
-        node.http().createContext(LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
+        node.http()
+                .createContext(
+                        LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
     }
 
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */
@@ -99,7 +101,8 @@ leader.start(onFailure);
         // A neighbour is as near to the other replicas and to the brokers as this node was.
         List<LedgerConfig> successors = node.fleet().ledgers().stream()
                 .filter(peer -> reachable.contains(peer.name()) && members.contains(peer.name()))
-                .sorted(Comparator.comparing(peer -> !peer.region().equals(node.self().region())))
+                .sorted(Comparator.comparing(
+                        peer -> !peer.region().equals(node.self().region())))
                 .toList();
         for (LedgerConfig successor : successors) {
             if (shard.log().leadingTerm().isEmpty()) {
@@ -109,7 +112,11 @@ leader.start(onFailure);
                 shard.log().handOver(successor.name());
                 LOG.info("Handed shard {} over to {}", shard.books().shard(), successor.name());
             } catch (IOException e) {
-                LOG.warn("{} did not take over shard {}: {}", successor.name(), shard.books().shard(), e.getMessage());
+                LOG.warn(
+                        "{} did not take over shard {}: {}",
+                        successor.name(),
+                        shard.books().shard(),
+                        e.getMessage());
             }
         }
     }
@@ -118,13 +125,17 @@ leader.start(onFailure);
         Map<String, String> members = fleet.ledgers().stream()
                 .collect(Collectors.toMap(
                         LedgerConfig::name,
-                        member -> fleet.route(self.region(), member.raftAddress()).toString()));
+                        member ->
+                                fleet.route(self.region(), member.raftAddress()).toString()));
         return new ReplicaSettings(
                 self.name(),
                 new DataDir(self.dataDir()).log(),
                 self.listenOn(self.raftPort()).resolve(),
                 members,
-                new ReplicaSettings.Tls(fleet.tls().caFile(), fleet.tls().certFile(), fleet.tls().keyFile()),
+                new ReplicaSettings.Tls(
+                        fleet.tls().caFile(),
+                        fleet.tls().certFile(),
+                        fleet.tls().keyFile()),
                 snapshotEveryBytes);
     }
 }

@@ -2,13 +2,12 @@ package org.tamberlane.ledger;
 
 import java.util.concurrent.Callable;
 import org.tamberlane.command.Subcommand;
+import org.tamberlane.ledger.cli.BackupCommand;
 import org.tamberlane.ledger.cli.InitCommand;
 import org.tamberlane.ledger.cli.MembersCommand;
 import org.tamberlane.ledger.cli.ReplaceCommand;
-import org.tamberlane.ledger.cli.VouchCommand;
-import org.tamberlane.ledger.cli.BackupCommand;
 import org.tamberlane.ledger.cli.RestoreCommand;
-
+import org.tamberlane.ledger.cli.VouchCommand;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.NodeOptions;
 import org.tamberlane.node.config.FleetConfig;
@@ -18,7 +17,14 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "ledger",
         description = "Runs one ledger node in the foreground, or operates the ledger.",
-        subcommands = {InitCommand.class, MembersCommand.class, ReplaceCommand.class, VouchCommand.class, BackupCommand.class, RestoreCommand.class})
+        subcommands = {
+            InitCommand.class,
+            MembersCommand.class,
+            ReplaceCommand.class,
+            VouchCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class
+        })
 public final class LedgerCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options;

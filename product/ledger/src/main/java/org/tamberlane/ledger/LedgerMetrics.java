@@ -32,12 +32,37 @@ final class LedgerMetrics {
     }
 
     void watch(List<HostedShard> shards, Replica<?> replica) {
-        gauge(shards, "leader", "1 on the shard's leader.", shard -> shard.log().leadingTerm().isPresent() ? 1 : 0);
-        gauge(shards, "term", "The Raft term, which rises with each election.", shard -> shard.log().status().term());
-        gauge(shards, "gate_stage", "0 while polling peers after a start, 1 while catching up, then 2.", shard -> shard.log().status().stage().ordinal());
-        gauge(shards, "committed_index", "The last entry known here to be committed.", shard -> shard.log().status().committedIndex());
-        gauge(shards, "applied_index", "The last entry applied here.", shard -> shard.log().status().appliedIndex());
-        gauge(shards, "win_log_bytes", "The size of the wins kept here.", shard -> shard.books().winLog().endOffset() - shard.books().winLog().segments().firstOffset());
+        gauge(
+                shards,
+                "leader",
+                "1 on the shard's leader.",
+                shard -> shard.log().leadingTerm().isPresent() ? 1 : 0);
+        gauge(
+                shards,
+                "term",
+                "The Raft term, which rises with each election.",
+                shard -> shard.log().status().term());
+        gauge(
+                shards,
+                "gate_stage",
+                "0 while polling peers after a start, 1 while catching up, then 2.",
+                shard -> shard.log().status().stage().ordinal());
+        gauge(
+                shards,
+                "committed_index",
+                "The last entry known here to be committed.",
+                shard -> shard.log().status().committedIndex());
+        gauge(
+                shards,
+                "applied_index",
+                "The last entry applied here.",
+                shard -> shard.log().status().appliedIndex());
+        gauge(
+                shards,
+                "win_log_bytes",
+                "The size of the wins kept here.",
+                shard -> shard.books().winLog().endOffset()
+                        - shard.books().winLog().segments().firstOffset());
         GaugeWithCallback.builder()
                 .name(PREFIX + "reachable_peers")
                 .help("How many other ledger nodes answer this one.")
@@ -50,7 +75,8 @@ final class LedgerMetrics {
                 .name(PREFIX + name)
                 .help(help)
                 .labelNames("shard")
-                .callback(gauge -> shards.forEach(shard -> gauge.call(value.applyAsDouble(shard), String.valueOf(shard.books().shard()))))
+                .callback(gauge -> shards.forEach(shard -> gauge.call(
+                        value.applyAsDouble(shard), String.valueOf(shard.books().shard()))))
                 .register(registry);
     }
 }

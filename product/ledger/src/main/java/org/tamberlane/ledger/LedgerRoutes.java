@@ -83,7 +83,10 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
             try {
                 if (shard.log().status().stage() != Gate.Stage.OPEN) {
                     shard.log().vouch();
-                    LOG.warn("{} vouched for this node's log of shard {}", call.actor(), shard.books().shard());
+                    LOG.warn(
+                            "{} vouched for this node's log of shard {}",
+                            call.actor(),
+                            shard.books().shard());
                 }
             } catch (IOException e) {
                 throw new Problem(Problem.Status.STALE, e.getMessage());

@@ -37,7 +37,8 @@ public final class Backup {
     private Backup() {}
 
     /** Writes shards that have just caught up, and leaves the stream open. */
-    public static void write(List<HostedShard> shards, Instant takenAt, OutputStream out) throws IOException, InterruptedException {
+    public static void write(List<HostedShard> shards, Instant takenAt, OutputStream out)
+            throws IOException, InterruptedException {
         ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
         zip.setLevel(Deflater.BEST_SPEED);
         List<Manifest.Shard> written = new ArrayList<>();
@@ -74,7 +75,8 @@ public final class Backup {
         dataDir.requireUnused();
         Manifest manifest = verify(file);
         if (manifest.shards().size() != shards) {
-            throw new UserError("shards: the backup has " + manifest.shards().size() + ", and the fleet file " + shards);
+            throw new UserError(
+                    "shards: the backup has " + manifest.shards().size() + ", and the fleet file " + shards);
         }
         dataDir.claim(shards);
         try (ZipInputStream zip = open(file)) {

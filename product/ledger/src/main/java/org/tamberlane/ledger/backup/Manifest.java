@@ -18,7 +18,8 @@ public record Manifest(Instant takenAt, List<Shard> shards) {
 
     static Manifest decode(byte[] bytes) {
         WireReader in = new WireReader(bytes).expectVersion("backup", FORMAT);
-        return new Manifest(Instant.ofEpochMilli(in.amount()), in.list(shard -> new Shard(shard.amount(), shard.amount())));
+        return new Manifest(
+                Instant.ofEpochMilli(in.amount()), in.list(shard -> new Shard(shard.amount(), shard.amount())));
     }
 
     byte[] encode() {

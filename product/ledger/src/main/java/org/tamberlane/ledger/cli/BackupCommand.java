@@ -1,26 +1,17 @@
 package org.tamberlane.ledger.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
-import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.Durable;
-import org.tamberlane.ledger.DataDir;
 import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.backup.Manifest;
-import org.tamberlane.node.NodeOptions;
-import org.tamberlane.node.config.FleetConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,7 +20,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "backup", description = "Saves the running ledger's campaigns, spend and wins to one file.")
 public final class BackupCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "Where to save it. A file already there is replaced only on success.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Where to save it. A file already there is replaced only on success.")
     private Path file;
 
     @Mixin
@@ -47,7 +40,11 @@ public final class BackupCommand implements Callable<Integer> {
             Durable.sync(unfinished);
             Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
             Durable.sync(file.toAbsolutePath().resolveSibling("."));
-            spec.commandLine().getOut().printf("%s holds all that was acknowledged before %s (%,d bytes).%n", file, manifest.takenAt(), Files.size(file));
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            "%s holds all that was acknowledged before %s (%,d bytes).%n",
+                            file, manifest.takenAt(), Files.size(file));
             return 0;
         } catch (IOException e) {
             throw new UserError("the backup failed: " + e, e);

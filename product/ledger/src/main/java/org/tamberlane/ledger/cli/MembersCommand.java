@@ -1,30 +1,13 @@
 package org.tamberlane.ledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.command.AdminOptions;
-import org.tamberlane.command.UserError;
-import org.tamberlane.consensus.storage.Durable;
-import org.tamberlane.ledger.DataDir;
-import org.tamberlane.ledger.backup.Backup;
-import org.tamberlane.ledger.backup.Manifest;
-import org.tamberlane.node.NodeOptions;
-import org.tamberlane.node.config.FleetConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "members", description = "Shows each shard's members and leader, as one ledger node sees them.")
@@ -41,9 +24,12 @@ public final class MembersCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         out.println("As " + view.path("node").asText() + " sees it:");
         for (JsonNode shard : view.path("shards")) {
-            out.printf("shard %s, term %s: %s%n", shard.path("shard"), shard.path("term"), shard.path("state").asText());
+            out.printf(
+                    "shard %s, term %s: %s%n",
+                    shard.path("shard"), shard.path("term"), shard.path("state").asText());
             for (JsonNode member : shard.path("members")) {
-                boolean answers = member.equals(view.path("node")) || view.path("reachable").valueStream().anyMatch(member::equals);
+                boolean answers = member.equals(view.path("node"))
+                        || view.path("reachable").valueStream().anyMatch(member::equals);
                 String role = member.equals(shard.path("leader")) ? "leader" : "follower";
                 out.printf("  %-24s %s%n", member.asText(), answers ? role : "unreachable");
             }

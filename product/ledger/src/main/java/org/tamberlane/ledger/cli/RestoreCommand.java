@@ -1,21 +1,10 @@
 package org.tamberlane.ledger.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PrintWriter;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
-import org.tamberlane.admin.cli.AdminClient;
-import org.tamberlane.command.AdminOptions;
-import org.tamberlane.command.UserError;
-import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.ledger.DataDir;
 import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.backup.Manifest;
@@ -46,12 +35,17 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         FleetConfig fleet = options.readConfig();
-        Manifest manifest = Backup.restore(file, new DataDir(fleet.ledger(options.name()).dataDir()), fleet.shards());
-        spec.commandLine().getOut().printf("""
+        Manifest manifest =
+                Backup.restore(file, new DataDir(fleet.ledger(options.name()).dataDir()), fleet.shards());
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        """
                 %s is ready to found a cluster from %s.
                 Lost: every win and edit from %s to %s. Budgets will look that much less spent.
                 Bidding will be stopped until you switch it on with PUT /v1/bidding.
-                """, options.name(), file, manifest.takenAt(), Instant.now().truncatedTo(ChronoUnit.MILLIS));
+                """,
+                        options.name(), file, manifest.takenAt(), Instant.now().truncatedTo(ChronoUnit.MILLIS));
         return 0;
     }
 }

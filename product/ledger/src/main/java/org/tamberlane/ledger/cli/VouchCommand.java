@@ -1,26 +1,10 @@
 package org.tamberlane.ledger.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PrintWriter;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.command.AdminOptions;
-import org.tamberlane.command.UserError;
-import org.tamberlane.consensus.storage.Durable;
-import org.tamberlane.ledger.DataDir;
-import org.tamberlane.ledger.backup.Backup;
-import org.tamberlane.ledger.backup.Manifest;
-import org.tamberlane.node.NodeOptions;
-import org.tamberlane.node.config.FleetConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,7 +30,9 @@ public final class VouchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String path = AdminClient.path("/v1/ledger/vouch", "node", name);
-        new AdminClient(options).send(path, request -> request.POST(HttpRequest.BodyPublishers.noBody())).close();
+        new AdminClient(options)
+                .send(path, request -> request.POST(HttpRequest.BodyPublishers.noBody()))
+                .close();
         spec.commandLine().getOut().println(name + " now trusts its own log.");
         return 0;
     }

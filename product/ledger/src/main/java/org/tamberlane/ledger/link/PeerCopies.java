@@ -19,7 +19,10 @@ public record PeerCopies(Peers peers, int shard) implements Copies {
 
     public static byte[] serve(Segments segments, byte[] request) throws IOException {
         long offset = Math.max(new WireReader(request).amount(), segments.firstOffset());
-        return new WireWriter().number(offset).bytes(Block.join(segments.read(offset))).toBytes();
+        return new WireWriter()
+                .number(offset)
+                .bytes(Block.join(segments.read(offset)))
+                .toBytes();
     }
 
     @Override
@@ -27,7 +30,9 @@ public record PeerCopies(Peers peers, int shard) implements Copies {
         List<Block> earliest = List.of();
         for (String peer : peers.connected()) {
             List<Block> blocks = fetchFrom(peer, offset);
-            if (!blocks.isEmpty() && (earliest.isEmpty() || blocks.getFirst().offset() < earliest.getFirst().offset())) {
+            if (!blocks.isEmpty()
+                    && (earliest.isEmpty()
+                            || blocks.getFirst().offset() < earliest.getFirst().offset())) {
                 earliest = blocks;
                 if (earliest.getFirst().offset() == offset) {
                     break;

@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.tamberlane.escrow.wire.WireReader;
-import org.tamberlane.escrow.wire.WireWriter;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -16,11 +14,13 @@ import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.ResultCodec;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
@@ -42,7 +42,8 @@ public final class HostedShard implements Shard {
     private final ShardLeader leader;
     private final Peers peers;
 
-    public HostedShard(String self, ShardBooks books, ReplicatedLog<List<Result>> log, ShardLeader leader, Peers peers) {
+    public HostedShard(
+            String self, ShardBooks books, ReplicatedLog<List<Result>> log, ShardLeader leader, Peers peers) {
         this.self = self;
         this.books = books;
         this.log = log;
@@ -77,7 +78,8 @@ public final class HostedShard implements Shard {
             return commitHere(command);
         }
         byte[] bytes = CommandCodec.encode(List.of(command));
-        return ResultCodec.decode(peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), bytes, COMMIT_TIMEOUT)).getFirst();
+        return ResultCodec.decode(peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), bytes, COMMIT_TIMEOUT))
+                .getFirst();
     }
 
     @Override
@@ -127,7 +129,9 @@ public final class HostedShard implements Shard {
     /** Carries out another ledger node's call. */
     public byte[] answer(PeerCall call) throws IOException, InterruptedException {
         return switch (call.kind()) {
-            case SUBMIT -> ResultCodec.encode(List.of(commitHere(CommandCodec.decode(call.body()).getFirst())));
+            case SUBMIT ->
+                ResultCodec.encode(
+                        List.of(commitHere(CommandCodec.decode(call.body()).getFirst())));
             case FETCH_WINS -> PeerCopies.serve(books.winLog().segments(), call.body());
             case SET_MEMBERS -> {
                 log.setMembers(Set.copyOf(new WireReader(call.body()).list(WireReader::text)));
@@ -153,7 +157,9 @@ public final class HostedShard implements Shard {
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";
                         }
-                        yield status.committedIndex() - status.appliedIndex() > 100 ? "this replica is replaying its log" : null;
+                        yield status.committedIndex() - status.appliedIndex() > 100
+                                ? "this replica is replaying its log"
+                                : null;
                     }
                 });
     }

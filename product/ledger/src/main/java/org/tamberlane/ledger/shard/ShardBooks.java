@@ -80,7 +80,8 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     }
 
     public Capture capture() {
-        return withBooks(now -> new Capture(now.capture()::writeTo, winLog.endOffset(), now.reports().wallMillis()));
+        return withBooks(now -> new Capture(
+                now.capture()::writeTo, winLog.endOffset(), now.reports().wallMillis()));
     }
 
     @Override

@@ -106,10 +106,11 @@ public final class ShardLeader {
         }
         List<Command> entry = books.withBooks(_ -> nextEntry(held.leader()));
         if (!entry.isEmpty()) {
-            var _ = append(held.term(), entry).thenAccept(results -> books.withBooks(_ -> {
-                held.leader().applied(results);
-                return results;
-            }));
+            var _ = append(held.term(), entry)
+                    .thenAccept(results -> books.withBooks(_ -> {
+                        held.leader().applied(results);
+                        return results;
+                    }));
         }
     }
 
@@ -137,7 +138,8 @@ public final class ShardLeader {
         if (!books.awaitsRestore()) {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
             announcedNanos = System.nanoTime() - ANNOUNCE_NANOS;
-            office = books.withBooks(now -> new Office(term, new Leader(now, settings, new PlainPacer(), brokers, System.nanoTime())));
+            office = books.withBooks(
+                    now -> new Office(term, new Leader(now, settings, new PlainPacer(), brokers, System.nanoTime())));
         } else if (entriesInFlight.get() == 0 && books.awaitsRestore()) {
             var _ = append(term, List.of(new Command.Restore(System.currentTimeMillis())));
         }

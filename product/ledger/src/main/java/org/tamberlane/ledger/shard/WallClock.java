@@ -33,7 +33,8 @@ public final class WallClock {
 
     private static void report(String self, HostedShard shard) throws InterruptedException {
         try {
-            shard.submitOnce(new Command.WallTime(self, System.currentTimeMillis(), shard.log().status().members()));
+            shard.submitOnce(new Command.WallTime(
+                    self, System.currentTimeMillis(), shard.log().status().members()));
             // On the second, since midnights are.
             Thread.sleep(SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS));
         } catch (IOException e) {

@@ -4,12 +4,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wins of one log entry. Every replica writes the same bytes at the same offset.
@@ -53,7 +53,10 @@ public record Block(byte[] bytes, int start) {
     public static byte[] join(List<Block> blocks) {
         return blocks.isEmpty()
                 ? new byte[0]
-                : Arrays.copyOfRange(blocks.getFirst().bytes, blocks.getFirst().start, blocks.getLast().rowsEnd());
+                : Arrays.copyOfRange(
+                        blocks.getFirst().bytes,
+                        blocks.getFirst().start,
+                        blocks.getLast().rowsEnd());
     }
 
     /** The next block of a stream whose bytes are known to be undamaged, or null at its end. */

@@ -114,7 +114,8 @@ public final class WinLog implements Closeable {
     private List<Block> repair(long offset) throws IOException, InterruptedException {
         List<Block> blocks = copies.fetch(offset).orElse(List.of());
         if (blocks.isEmpty() || blocks.getFirst().offset() != offset) {
-            throw new IOException("The win log is damaged or has expired at offset " + offset + ", and no replica has it");
+            throw new IOException(
+                    "The win log is damaged or has expired at offset " + offset + ", and no replica has it");
         }
         LOG.warn("Repairing the win log at offset {} from another replica", offset);
         store(blocks);

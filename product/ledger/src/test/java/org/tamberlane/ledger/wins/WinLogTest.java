@@ -91,7 +91,8 @@ class WinLogTest {
         Files.delete(files("copy").get(1));
         assertThat(rows(copy, 0)).isEqualTo("abcd");
 
-        try (RandomAccessFile file = new RandomAccessFile(files("source").getFirst().toFile(), "rw")) {
+        try (RandomAccessFile file =
+                new RandomAccessFile(files("source").getFirst().toFile(), "rw")) {
             file.seek(Block.HEADER_BYTES);
             file.write('z');
         }
@@ -101,7 +102,8 @@ class WinLogTest {
     private WinLog copyOfSource() throws IOException {
         WinLog copy = open("copy", offset -> {
             try {
-                return Optional.of(source.segments().read(Math.max(offset, source.segments().firstOffset())));
+                return Optional.of(source.segments()
+                        .read(Math.max(offset, source.segments().firstOffset())));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -130,7 +132,11 @@ class WinLogTest {
 
     private static String rows(WinLog log, long from) throws Exception {
         List<String> rows = new ArrayList<>();
-        log.scan(from, log.endOffset(), block -> rows.add(new String(block.bytes(), block.rowsStart(), block.rowsEnd() - block.rowsStart(), UTF_8)));
+        log.scan(
+                from,
+                log.endOffset(),
+                block -> rows.add(
+                        new String(block.bytes(), block.rowsStart(), block.rowsEnd() - block.rowsStart(), UTF_8)));
         return String.join("", rows);
     }
 }
