@@ -1,0 +1,153 @@
+package org.tamberlane.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tamberlane.escrow.Terms;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LedgerTest {
+    private static final String[] ALL = {"a", "b", "c"};
+    private static final String CAMPAIGN = """
+            {"advertiser": "acme", "daily_budget": "500", "bid_cpm": "2.50", "creatives":
+             [{"id": "c1", "type": "banner", "sizes": ["300x250"], "markup": "<p>", "domain": "acme.example"}]}""";
+
+    @TempDir
+    private Path folder;
+
+    private TestFleet fleet;
+    private WinSender broker;
+    private LocalDate day;
+
+    @BeforeEach
+    void foundAClusterWithOneCampaign() throws Exception {
+        fleet = new TestFleet(folder, ALL);
+        for (String name : ALL) {
+            fleet.onDisk(name, "init");
+        }
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+        fleet.json("a", "PUT", "/v1/campaigns/sale", CAMPAIGN);
+        day = LocalDate.parse(get("b", "/v1/campaigns/sale/spend").getFirst().path("day").asText());
+        broker = new WinSender(fleet.config());
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        broker.close();
+        fleet.close();
+    }
+
+    @Test
+    void everyReplicasWinsSumToItsSpendAfterRestartsAndALostWinLog() throws Exception {
+        deliver(0, 20_000);
+        for (String name : ALL) {
+            fleet.stop(name);
+            fleet.start(name);
+            fleet.awaitReady(name);
+        }
+        deliver(19_000, 21_000);
+        fleet.stop(ALL);
+        fleet.wipe("c");
+        try (var files = Files.list(new DataDir(fleet.config().ledger("b").dataDir()).wins(shard()))) {
+            Files.delete(files.findFirst().orElseThrow());
+        }
+        assertThatThrownBy(() -> fleet.onDisk("a", "init")).hasMessageContaining("already holds a ledger");
+
+        // Of three, the two with a log need each other and the third; an operator breaks that wait.
+        fleet.start(ALL);
+        fleet.through("a", "vouch", "a");
+        fleet.through("b", "vouch", "b");
+
+        fleet.awaitReady(ALL);
+        assertWins(21_000, ALL);
+    }
+
+    @Test
+    void aRestoreHasTheBackupsWinsOnceAndStartsWithBiddingStopped() throws Exception {
+        deliver(0, 3_000);
+        Path backup = folder.resolve("ledger.backup");
+        fleet.through("b", "backup", backup.toString());
+        deliver(3_000, 4_000);
+        fleet.stop(ALL);
+        fleet.wipe(ALL);
+        Path cutShort = Files.write(folder.resolve("short"), Arrays.copyOf(Files.readAllBytes(backup), 5_000));
+        assertThatThrownBy(() -> fleet.onDisk("a", "restore", cutShort.toString())).hasMessageContaining("backup");
+
+        assertThat(fleet.onDisk("a", "restore", backup.toString())).contains("Lost: every win and edit from");
+        fleet.onDisk("b", "restore", backup.toString());
+        fleet.onDisk("c", "restore", backup.toString());
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+        deliver(2_000, 3_500);
+        // With no log to replay, this replica needs the leader's snapshot and then the wins behind it.
+        fleet.stop("c");
+        fleet.wipe("c");
+        fleet.start("c");
+
+        fleet.awaitReady(ALL);
+        assertWins(3_500, ALL);
+        assertThat(get("c", "/v1/bidding").getFirst().path("stopped").asBoolean()).isTrue();
+    }
+
+    @Test
+    void aMemberIsReplacedOnlyOnceTheLeaderKnowsTheNewOne() throws Exception {
+        deliver(0, 1_000);
+        assertThatThrownBy(() -> fleet.through("a", "replace", "c", "d")).hasMessageContaining("was started with");
+        assertThatThrownBy(() -> fleet.through("a", "replace", "x", "d")).hasMessageContaining("not a member");
+        fleet.stop(ALL);
+        fleet.describe("a", "b", "d");
+        fleet.start("a", "b", "d");
+        fleet.through("a", "vouch", "a");
+        fleet.through("b", "vouch", "b");
+        fleet.awaitReady("a", "b");
+
+        fleet.through("a", "replace", "c", "d");
+
+        fleet.awaitReady("d");
+        assertWins(1_000, "d");
+        assertThat(fleet.through("d", "members")).contains("  d ", "leader").doesNotContain("  c ");
+    }
+
+    private void deliver(long fromNumber, long toNumber) {
+        broker.deliver(shard(), (int) day.toEpochDay(), fromNumber, toNumber);
+    }
+
+    private void assertWins(int count, String... replicas) throws Exception {
+        BigDecimal cost = BigDecimal.valueOf(count * WinSender.COST_NANOS, 9);
+        for (String name : replicas) {
+            List<JsonNode> wins = get(name, "/v1/wins");
+            JsonNode spend = get(name, "/v1/campaigns/sale/spend?day=" + day).getFirst();
+            assertThat(wins.stream().map(win -> win.path("bid_id")).distinct().count()).isEqualTo(count);
+            assertThat(spend.path("wins").asInt()).isEqualTo(wins.size()).isEqualTo(count);
+            assertThat(wins.stream().map(LedgerTest::charged).reduce(BigDecimal.ZERO, BigDecimal::add))
+                    .isEqualByComparingTo(charged(spend))
+                    .isEqualByComparingTo(cost);
+        }
+    }
+
+    private List<JsonNode> get(String name, String path) throws Exception {
+        return fleet.json(name, "GET", path, "");
+    }
+
+    private static int shard() {
+        return Terms.shardOf("sale", TestFleet.SHARDS);
+    }
+
+    private static BigDecimal charged(JsonNode row) {
+        return new BigDecimal(row.path("charged").asText());
+    }
+}

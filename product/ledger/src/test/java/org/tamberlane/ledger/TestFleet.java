@@ -1,0 +1,177 @@
+package org.tamberlane.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.setup.Credentials;
+import picocli.CommandLine;
+
+/** Ledger nodes of two shards in this process, driven through their commands and the admin API. */
+final class TestFleet implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+    static final int SHARDS = 2;
+
+    private static final long SNAPSHOT_EVERY_BYTES = 2 << 20;
+    /** Below the kernel's range for outgoing connections, which could take a stopped node's port. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(15_000 + (int) (ProcessHandle.current().pid() % 50) * 100);
+
+    private final Path file;
+    private final Map<String, String> portsByName = new HashMap<>();
+    private final Map<String, Running> runningByName = new HashMap<>();
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    private record Running(Node<LedgerConfig> node, Ledger ledger) {}
+
+    TestFleet(Path folder, String... names) throws IOException {
+        file = folder.resolve("fleet.yaml");
+        describe(names);
+        Credentials.createMissing(config());
+    }
+
+    /** Writes the fleet file with these ledger nodes. */
+    void describe(String... names) throws IOException {
+        String ledgers = Stream.of(names)
+                .map(name -> "{name: %s, region: r, host: 127.0.0.1, %s}".formatted(name, portsByName.computeIfAbsent(name, _ -> "http_port: %d, link_port: %d, raft_port: %d".formatted(freePort(), freePort(), freePort()))))
+                .collect(Collectors.joining(", "));
+        Files.writeString(file, """
+                version: 1
+                shards: %d
+                data_dir: data
+                tls: {ca_file: ca.pem, cert_file: node.pem, key_file: node.key}
+                regions: [{name: r, notice_url: "http://127.0.0.1"}]
+                ledgers: [%s]
+                brokers: [{name: broker, region: r, host: 127.0.0.1}]
+                exchanges: [{name: default, key_files: [exchange.key]}]
+                signing: {sign_with: 1, keys: [{id: 1, key_file: signing.key}]}
+                admin_tokens: [{name: operator, role: operate, token_file: admin.token}]
+                """.formatted(SHARDS, ledgers));
+    }
+
+    FleetConfig config() {
+        return FleetConfig.read(file);
+    }
+
+    /** Runs {@code tamberlane ledger ...} on one node's folder, and returns what it prints. */
+    String onDisk(String name, String... arguments) throws Exception {
+        return run(arguments, "--config", file.toString(), "--name", name);
+    }
+
+    /** Runs {@code tamberlane ledger ...} against one node's admin API, and returns what it prints. */
+    String through(String name, String... arguments) throws Exception {
+        return run(arguments, "--url", url(name), "--token", token());
+    }
+
+    void start(String... names) throws IOException {
+        for (String name : names) {
+            Node<LedgerConfig> node = new Node<>(file, config(), config().ledger(name));
+            runningByName.put(name, new Running(node, new Ledger(node, SNAPSHOT_EVERY_BYTES, failures::add)));
+            node.http().start();
+        }
+    }
+
+    void awaitReady(String... names) {
+        for (String name : names) {
+            await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> call(name, "GET", "/readyz", ""));
+        }
+    }
+
+    void stop(String... names) throws IOException {
+        for (String name : names) {
+            Running running = runningByName.remove(name);
+            if (names.length == 1) {
+                running.ledger().drain();
+            } else {
+                running.ledger().close();
+            }
+            running.node().close();
+        }
+    }
+
+    void wipe(String... names) throws IOException {
+        for (String name : names) {
+            FileUtils.deleteFully(config().ledger(name).dataDir());
+        }
+    }
+
+    /** The JSON values in a successful answer. */
+    List<JsonNode> json(String name, String method, String path, String body) throws Exception {
+        return new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(call(name, method, path, body)).readAll();
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop(runningByName.keySet().toArray(String[]::new));
+        http.close();
+        assertThat(failures).isEmpty();
+    }
+
+    private String call(String name, String method, String path, String body) throws Exception {
+        HttpResponse<String> response = http.send(
+                HttpRequest.newBuilder(URI.create(url(name) + path))
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .header("Authorization", "Bearer " + token())
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response::body).isBetween(200, 201);
+        return response.body();
+    }
+
+    private String url(String name) {
+        return "http://127.0.0.1:" + config().ledger(name).httpPort();
+    }
+
+    private String token() {
+        return config().adminTokens().getFirst().secret().text();
+    }
+
+    private static String run(String[] arguments, String... options) throws Exception {
+        StringWriter out = new StringWriter();
+        List<Exception> thrown = new ArrayList<>();
+        new CommandLine(new LedgerCommand())
+                .setOut(new PrintWriter(out))
+                .setExecutionExceptionHandler((exception, _, _) -> thrown.add(exception) ? 1 : 0)
+                .execute(Stream.of(arguments, options).flatMap(Stream::of).toArray(String[]::new));
+        if (!thrown.isEmpty()) {
+            throw thrown.getFirst();
+        }
+        return out.toString();
+    }
+
+    private static int freePort() {
+        while (true) {
+            try (ServerSocket free = new ServerSocket(NEXT_PORT.getAndIncrement())) {
+                return free.getLocalPort();
+            } catch (IOException _) {
+                // Taken; try the next.
+            }
+        }
+    }
+}

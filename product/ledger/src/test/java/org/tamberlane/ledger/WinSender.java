@@ -1,0 +1,64 @@
+package org.tamberlane.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+import org.tamberlane.node.link.Links;
+
+/** Plays a broker that has only wins to deliver, each for one micro-dollar, to a shard's first campaign. */
+final class WinSender implements LinkListener, AutoCloseable {
+    static final long COST_NANOS = 1_000;
+
+    private final Links links;
+    private final Set<Link> leaders = ConcurrentHashMap.newKeySet();
+    private final Map<Long, List<Receipt>> receiptsByBatch = new ConcurrentHashMap<>();
+    private long lastBatch;
+
+    WinSender(FleetConfig fleet) {
+        links = new Links(fleet.tls());
+        fleet.ledgers().forEach(ledger -> links.dial(ledger.linkAddress(), this));
+    }
+
+    /** Repeats the wins with these bid numbers until they are acknowledged. */
+    void deliver(int shard, int day, long fromNumber, long toNumber) {
+        long batch = ++lastBatch;
+        List<Notice> wins = LongStream.range(fromNumber, toNumber)
+                .mapToObj(number -> new Bid(shard, 0, 1, day, 1, 0, number, 1_000, COST_NANOS, 1_000_000, 0, "default", "c1", "r".repeat(100), "1"))
+                .map(bid -> new Notice(Notice.Kind.WIN, bid, COST_NANOS, 0))
+                .toList();
+        byte[] frame = Wire.encode(new Message.Notices(shard, batch, wins));
+        await().atMost(TestFleet.PATIENCE).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(100)).until(() -> {
+            leaders.forEach(link -> link.send(frame));
+            return receiptsByBatch.containsKey(batch);
+        });
+        assertThat(receiptsByBatch.get(batch)).containsOnly(Receipt.SAVED);
+    }
+
+    @Override
+    public void received(Link link, byte[] frame) {
+        if (Wire.decode(frame) instanceof Message.Receipts receipts) {
+            receiptsByBatch.put(receipts.batch(), receipts.receipts());
+        } else {
+            leaders.add(link);
+        }
+    }
+
+    @Override
+    public void close() {
+        links.close();
+    }
+}
