@@ -89,7 +89,7 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                             shard.books().shard());
                 }
             } catch (IOException e) {
-                throw new Problem(Problem.Status.STALE, e.getMessage());
+                throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
             }
         }
         members(call);

@@ -41,7 +41,8 @@ class LedgerTest {
         fleet.start(ALL);
         fleet.awaitReady(ALL);
         fleet.json("a", "PUT", "/v1/campaigns/sale", CAMPAIGN);
-        day = LocalDate.parse(get("b", "/v1/campaigns/sale/spend").getFirst().path("day").asText());
+        day = LocalDate.parse(
+                get("b", "/v1/campaigns/sale/spend").getFirst().path("day").asText());
         broker = new WinSender(fleet.config());
     }
 
@@ -85,7 +86,8 @@ class LedgerTest {
         fleet.stop(ALL);
         fleet.wipe(ALL);
         Path cutShort = Files.write(folder.resolve("short"), Arrays.copyOf(Files.readAllBytes(backup), 5_000));
-        assertThatThrownBy(() -> fleet.onDisk("a", "restore", cutShort.toString())).hasMessageContaining("backup");
+        assertThatThrownBy(() -> fleet.onDisk("a", "restore", cutShort.toString()))
+                .hasMessageContaining("backup");
 
         assertThat(fleet.onDisk("a", "restore", backup.toString())).contains("Lost: every win and edit from");
         fleet.onDisk("b", "restore", backup.toString());
@@ -100,7 +102,8 @@ class LedgerTest {
 
         fleet.awaitReady(ALL);
         assertWins(3_500, ALL);
-        assertThat(get("c", "/v1/bidding").getFirst().path("stopped").asBoolean()).isTrue();
+        assertThat(get("c", "/v1/bidding").getFirst().path("stopped").asBoolean())
+                .isTrue();
     }
 
     @Test
@@ -131,7 +134,8 @@ class LedgerTest {
         for (String name : replicas) {
             List<JsonNode> wins = get(name, "/v1/wins");
             JsonNode spend = get(name, "/v1/campaigns/sale/spend?day=" + day).getFirst();
-            assertThat(wins.stream().map(win -> win.path("bid_id")).distinct().count()).isEqualTo(count);
+            assertThat(wins.stream().map(win -> win.path("bid_id")).distinct().count())
+                    .isEqualTo(count);
             assertThat(spend.path("wins").asInt()).isEqualTo(wins.size()).isEqualTo(count);
             assertThat(wins.stream().map(LedgerTest::charged).reduce(BigDecimal.ZERO, BigDecimal::add))
                     .isEqualByComparingTo(charged(spend))

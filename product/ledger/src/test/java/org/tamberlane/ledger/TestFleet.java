@@ -58,7 +58,13 @@ final class TestFleet implements AutoCloseable {
     /** Writes the fleet file with these ledger nodes. */
     void describe(String... names) throws IOException {
         String ledgers = Stream.of(names)
-                .map(name -> "{name: %s, region: r, host: 127.0.0.1, %s}".formatted(name, portsByName.computeIfAbsent(name, _ -> "http_port: %d, link_port: %d, raft_port: %d".formatted(freePort(), freePort(), freePort()))))
+                .map(name -> "{name: %s, region: r, host: 127.0.0.1, %s}"
+                        .formatted(
+                                name,
+                                portsByName.computeIfAbsent(
+                                        name,
+                                        _ -> "http_port: %d, link_port: %d, raft_port: %d"
+                                                .formatted(freePort(), freePort(), freePort()))))
                 .collect(Collectors.joining(", "));
         Files.writeString(file, """
                 version: 1
@@ -69,8 +75,8 @@ final class TestFleet implements AutoCloseable {
                 ledgers: [%s]
                 brokers: [{name: broker, region: r, host: 127.0.0.1}]
                 exchanges: [{name: default, key_files: [exchange.key]}]
-                signing: {sign_with: 1, keys: [{id: 1, key_file: signing.key}]}
-                admin_tokens: [{name: operator, role: operate, token_file: admin.token}]
+                signing: {sign_with: 1, keys: [{id: 1, file: signing.key}]}
+                admin_tokens: [{name: operator, role: operate, file: admin.token}]
                 """.formatted(SHARDS, ledgers));
     }
 
@@ -122,7 +128,10 @@ final class TestFleet implements AutoCloseable {
 
     /** The JSON values in a successful answer. */
     List<JsonNode> json(String name, String method, String path, String body) throws Exception {
-        return new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(call(name, method, path, body)).readAll();
+        return new ObjectMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(call(name, method, path, body))
+                .readAll();
     }
 
     @Override

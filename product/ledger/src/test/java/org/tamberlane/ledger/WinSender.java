@@ -37,14 +37,32 @@ final class WinSender implements LinkListener, AutoCloseable {
     void deliver(int shard, int day, long fromNumber, long toNumber) {
         long batch = ++lastBatch;
         List<Notice> wins = LongStream.range(fromNumber, toNumber)
-                .mapToObj(number -> new Bid(shard, 0, 1, day, 1, 0, number, 1_000, COST_NANOS, 1_000_000, 0, "default", "c1", "r".repeat(100), "1"))
+                .mapToObj(number -> new Bid(
+                        shard,
+                        0,
+                        1,
+                        day,
+                        1,
+                        0,
+                        number,
+                        1_000,
+                        COST_NANOS,
+                        1_000_000,
+                        0,
+                        "default",
+                        "c1",
+                        "r".repeat(100),
+                        "1"))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, COST_NANOS, 0))
                 .toList();
         byte[] frame = Wire.encode(new Message.Notices(shard, batch, wins));
-        await().atMost(TestFleet.PATIENCE).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(100)).until(() -> {
-            leaders.forEach(link -> link.send(frame));
-            return receiptsByBatch.containsKey(batch);
-        });
+        await().atMost(TestFleet.PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(100))
+                .until(() -> {
+                    leaders.forEach(link -> link.send(frame));
+                    return receiptsByBatch.containsKey(batch);
+                });
         assertThat(receiptsByBatch.get(batch)).containsOnly(Receipt.SAVED);
     }
 
