@@ -26,6 +26,14 @@ final class Market implements Buyer<String> {
     static final ObjectMapper JSON = new ObjectMapper()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     static final String BANNER = "'type':'banner','sizes':['300x250'],'markup':'<img src=x>'";
+    static final String VIDEO = """
+            'type':'video','mimes':['video/mp4','video/webm'],'duration':15,'protocol':3,'markup':'<VAST/>'""";
+    static final String AUDIO = """
+            'type':'audio','mimes':['audio/mp4'],'duration':30,'protocol':9,'markup':'<VAST/>'""";
+    static final String NATIVE = """
+            'type':'native','link':'https://acme.example/?a&b','impression_trackers':['https://acme.example/seen'],
+            'assets':[{'type':'title','text':'Say \\'hé\\''},{'type':'data','data_type':1,'text':'Acme'},
+             {'type':'image','image_type':3,'url':'https://acme.example/a.png?v=1','width':1200,'height':627}]""";
     static final String BANNER_IMP = "'banner':{'w':300,'h':250}";
 
     final Auctioneer<String> auctioneer = new Auctioneer<>(this, 300, 1);
@@ -76,6 +84,13 @@ final class Market implements Buyer<String> {
         }
         index = index.with(entries);
         return this;
+    }
+
+    Market withFreshAuctioneer() {
+        Market fresh = new Market();
+        fresh.index = index;
+        fresh.fundedWords = fundedWords;
+        return fresh;
     }
 
     void remove(String id) {

@@ -1,13 +1,13 @@
 package org.tamberlane.auction.key;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.tamberlane.auction.json.Words.EACH_BYTE;
+import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Collection;
 import java.util.Locale;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.json.Words;
 
 /**
  * The kinds of text that requests and campaigns are compared on. Both sides reduce a value to a <em>key</em>, a 64-bit
@@ -35,9 +35,6 @@ public enum Kind {
     public static final long NO_KEY = 0;
 
     private static final long UNMATCHED_KEY = -1;
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long HIGH_BITS = EACH_BYTE << 7;
 
     public long key(String value) {
         return key(Text.of(value));
@@ -134,7 +131,7 @@ public enum Kind {
         }
         long hash = ((long) length << 8 | ordinal()) * 0x9E3779B97F4A7C15L;
         for (int done = 0; done < length; done += Long.BYTES) {
-            long word = word(bytes, offset + done, Math.min(length - done, Long.BYTES));
+            long word = Words.part(bytes, offset + done, Math.min(length - done, Long.BYTES));
             if (foldCase) {
                 if ((word & HIGH_BITS) != 0) {
                     return NO_KEY;
@@ -145,16 +142,5 @@ public enum Kind {
             hash = HashCommon.murmurHash3(hash ^ word);
         }
         return hash == NO_KEY ? 1 : hash;
-    }
-
-    private static long word(byte[] bytes, int at, int count) {
-        if (at + Long.BYTES <= bytes.length) {
-            return (long) WORDS.get(bytes, at) & -1L >>> (Long.SIZE - Byte.SIZE * count);
-        }
-        long word = 0;
-        for (int i = 0; i < count; i++) {
-            word |= (bytes[at + i] & 0xffL) << (Byte.SIZE * i);
-        }
-        return word;
     }
 }

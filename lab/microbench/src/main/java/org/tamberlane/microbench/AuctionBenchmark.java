@@ -1,0 +1,132 @@
+package org.tamberlane.microbench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
+import org.tamberlane.auction.Auctioneer;
+import org.tamberlane.auction.Bid;
+import org.tamberlane.auction.Buyer;
+import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.MatchOutcome;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.exchange.campaigns.CampaignLines;
+import org.tamberlane.exchange.net.Text;
+import org.tamberlane.exchange.openrtb.RequestBody;
+import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.Workload;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+
+/** The auction alone, on the default workload. Campaigns with a total budget are taken to have spent it. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.MICROSECONDS)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 5, time = 1)
+@Fork(value = 1, jvmArgs = "-Xmx4g")
+public class AuctionBenchmark implements Buyer<String> {
+    private static final long SEED = 7;
+    private static final int REQUESTS = 1 << 16;
+    private static final ExchangeSettings EXCHANGE = ExchangeSettings.standard("default", false);
+    private static final byte[] NOTICE_URL = ("https://notices.example/win/" + "t".repeat(160)).getBytes(UTF_8);
+
+    @Param({"40000", "400000"})
+    public int campaigns;
+
+    private final Auctioneer<String> auctioneer = new Auctioneer<>(this, 300, SEED);
+    private final List<CampaignIndex.Entry<String>> entries = new ArrayList<>();
+    private final byte[][] bodies = new byte[REQUESTS][];
+    private final byte[] received = new byte[1 << 16];
+    private CampaignIndex<String> index = CampaignIndex.empty();
+    private long[] fundedSlots = {};
+    private int turn;
+
+    @Setup
+    public void draw() {
+        Workload workload = new Workload(WorkloadSpec.standard(SEED).with("campaigns", campaigns));
+        BitSet funded = new BitSet();
+        for (Campaign campaign : workload.campaigns()) {
+            funded.set(entries.size(), campaign.totalBudgetNanos().isEmpty());
+            entries.add(new CampaignIndex.Entry<>(
+                    entries.size(),
+                    campaign.id(),
+                    CampaignJson.parse(CampaignLines.line(campaign)).offer()));
+        }
+        fundedSlots = funded.toLongArray();
+        index = build();
+        for (int i = 0; i < REQUESTS; i++) {
+            Text body = new Text();
+            RequestBody.write(SEED, "request-" + i, workload.request(i % 4, i), body);
+            bodies[i] = body.toString().getBytes(UTF_8);
+        }
+    }
+
+    /** Includes a copy of the body, as from a socket's buffer. */
+    @Benchmark
+    public int read() {
+        byte[] body = bodies[turn++ & (REQUESTS - 1)];
+        System.arraycopy(body, 0, received, 0, body.length);
+        if (!auctioneer.read(received, 0, body.length)) {
+            throw new IllegalStateException(auctioneer.problem());
+        }
+        return body.length;
+    }
+
+    @Benchmark
+    public int readAndBid() {
+        return read() + auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
+    }
+
+    @Benchmark
+    public CampaignIndex<String> build() {
+        return CampaignIndex.<String>empty().with(entries);
+    }
+
+    @Benchmark
+    public CampaignIndex<String> editOne() {
+        return index.with(List.of(entries.get(turn++ % campaigns)));
+    }
+
+    @Override
+    public long[] fundedSlots() {
+        return fundedSlots;
+    }
+
+    @Override
+    public boolean reserve(Bid<String> bid) {
+        return true;
+    }
+
+    @Override
+    public void writeBidId(Bid<String> bid, JsonOutput out) {
+        out.number(turn & Integer.MAX_VALUE);
+    }
+
+    @Override
+    public void writeWinUrl(Bid<String> bid, JsonOutput out) {
+        out.raw(NOTICE_URL);
+    }
+
+    @Override
+    public void writeLossUrl(Bid<String> bid, JsonOutput out) {
+        out.raw(NOTICE_URL);
+    }
+
+    @Override
+    public void countMatches(String campaign, MatchOutcome outcome, int impressions) {}
+}
