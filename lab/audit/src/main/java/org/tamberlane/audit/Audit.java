@@ -2,13 +2,11 @@ package org.tamberlane.audit;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.audit.admin.Ledger;
@@ -20,6 +18,7 @@ import org.tamberlane.audit.reference.Reference;
 import org.tamberlane.audit.summary.Detail;
 import org.tamberlane.audit.summary.Summary;
 import org.tamberlane.command.ClusterFile;
+import org.tamberlane.exchange.campaigns.AdminClient;
 
 /** Checks what exchanges saw, and the ledger's books, against each promise. */
 public record Audit(Duration winWindow, Duration lease) {
@@ -34,13 +33,7 @@ public record Audit(Duration winWindow, Duration lease) {
     }
 
     public static AdminApi adminApi(ClusterFile cluster) {
-        return new AdminApi(
-                cluster.nodes().stream()
-                        .map(ClusterFile.Node::adminUrl)
-                        .filter(Objects::nonNull)
-                        .map(URI::create)
-                        .toList(),
-                cluster.adminToken());
+        return new AdminApi(AdminClient.of(cluster));
     }
 
     /**

@@ -14,6 +14,7 @@ import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.campaigns.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -59,7 +60,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
                 audit().summarise(records, Detail.COMPACT).write(summaryFile);
                 return 0;
             }
-            Report report = audit().judge(records, new AdminApi(admin.urls(), admin.token()));
+            Report report = audit().judge(records, new AdminApi(new AdminClient(admin.urls(), admin.token())));
             report.print(spec.commandLine().getOut());
             return report.violated() ? 1 : 0;
         } catch (IOException failure) {

@@ -60,6 +60,12 @@ public final class Witness implements AutoCloseable {
         return () -> events.set(events.indexOf(begun), new Fault(kind, scope, target, begun.start(), now()));
     }
 
+    /** Whether a fault on this node or region has not been mended. */
+    public boolean isStricken(String target) {
+        return Events.of(new ArrayList<>(events)).faults().stream()
+                .anyMatch(fault -> fault.target().equals(target) && fault.end() == Event.NEVER);
+    }
+
     /** The last spend polled since the campaign was first edited. */
     public Optional<Spend> latest(String campaign) {
         return Optional.ofNullable(latestByCampaign.get(campaign));
