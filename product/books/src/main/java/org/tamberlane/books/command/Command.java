@@ -1,6 +1,8 @@
 package org.tamberlane.books.command;
 
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
@@ -40,6 +42,37 @@ public sealed interface Command {
 
     /** Sets the stop switch. */
     record SetStops(Stops stops) implements Command {}
+
+    /**
+     * Stops or resumes bidding in one scope, and leaves the others as they are.
+     *
+     * @param name the region or exchange; ignored for everything
+     */
+    record Switch(Scope scope, String name, boolean stopped) implements Command {
+        public enum Scope {
+            EVERYTHING,
+            REGION,
+            EXCHANGE
+        }
+
+        public Stops applyTo(Stops stops) {
+            return switch (scope) {
+                case EVERYTHING -> new Stops(stopped, stops.regions(), stops.exchanges());
+                case REGION -> new Stops(stops.everything(), applyTo(stops.regions()), stops.exchanges());
+                case EXCHANGE -> new Stops(stops.everything(), stops.regions(), applyTo(stops.exchanges()));
+            };
+        }
+
+        private List<String> applyTo(List<String> names) {
+            SortedSet<String> changed = new TreeSet<>(names);
+            if (stopped) {
+                changed.add(name);
+            } else {
+                changed.remove(name);
+            }
+            return List.copyOf(changed);
+        }
+    }
 
     /**
      * Starts a new epoch on books that were read from a backup: ends every lease, stops bidding, and moves lease ids,

@@ -27,6 +27,7 @@ public final class CommandCodec {
         SETTLE,
         EDIT,
         SET_STOPS,
+        SWITCH,
         RESTORE,
         MARK_SCARCE
     }
@@ -81,6 +82,8 @@ public final class CommandCodec {
                         .number(mark.campaign())
                         .number(mark.generation())
                         .flag(mark.scarce());
+            case Command.Switch flip ->
+                out.choice(Type.SWITCH).choice(flip.scope()).text(flip.name()).flag(flip.stopped());
             case Command.Restore restore -> out.choice(Type.RESTORE).number(restore.wallMillis());
         }
     }
@@ -97,6 +100,7 @@ public final class CommandCodec {
             case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign));
             case SET_STOPS -> new Command.SetStops(Parts.readStops(in));
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
+            case SWITCH -> new Command.Switch(in.choice(Command.Switch.Scope.values()), in.text(), in.flag());
             case RESTORE -> new Command.Restore(in.amount());
         };
     }

@@ -85,6 +85,10 @@ public final class ShardState {
                 stops = set.stops();
                 yield Result.DONE;
             }
+            case Command.Switch flip -> {
+                stops = flip.applyTo(stops);
+                yield Result.DONE;
+            }
             case Command.Restore restore -> restore(restore.wallMillis());
         };
     }
