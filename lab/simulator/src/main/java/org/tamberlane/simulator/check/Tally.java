@@ -1,0 +1,40 @@
+package org.tamberlane.simulator.check;
+
+/** What runs did, to show that the checks had something to judge. */
+public final class Tally {
+    /** The first are summed over runs, and those from {@link #WORST_CUT_MILLIS} on keep their maximum. */
+    public enum Figure {
+        EVENTS,
+        FAULTS,
+        BIDS,
+        WINS,
+        REPEATED_WINS,
+        WINS_AFTER_LOSS,
+        WINS_AFTER_WINDOW,
+        WINS_PAST_HORIZON,
+        FINAL_LOSSES,
+        EDITS,
+        MIDNIGHTS,
+        EXPIRED_LEASES,
+        WORST_CUT_MILLIS,
+        WORST_RETURN_AFTER_WINDOW_MILLIS,
+        MOST_BIDDERS
+    }
+
+    private final long[] figures = new long[Figure.values().length];
+
+    public void add(Figure figure, long amount) {
+        int i = figure.ordinal();
+        figures[i] = i < Figure.WORST_CUT_MILLIS.ordinal() ? figures[i] + amount : Math.max(figures[i], amount);
+    }
+
+    public void addAll(Tally other) {
+        for (Figure figure : Figure.values()) {
+            add(figure, other.get(figure));
+        }
+    }
+
+    public long get(Figure figure) {
+        return figures[figure.ordinal()];
+    }
+}

@@ -1,0 +1,87 @@
+package org.tamberlane.simulator.world;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.leader.Leader;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Leads;
+
+/** A ledger replica. It logs its wall time, and runs the real {@link Leader} of each shard that it believes it leads. */
+public final class LedgerNode extends Node {
+    private static final long ANNOUNCE_MILLIS = 250;
+    private static final long WALL_TIME_MILLIS = 1_000;
+
+    private record Term(long number, Leader leader) {}
+
+    private final SortedMap<Integer, Term> termByShard = new TreeMap<>();
+    private long wallErrorMillis;
+    private long nextAnnounceMillis;
+    private long nextWallTimeMillis;
+
+    LedgerNode(World world, String name, int region) {
+        super(world, name, region);
+    }
+
+    /** Steps the wall clock to this far ahead of the truth. */
+    public void setWallError(long millis) {
+        wallErrorMillis = millis;
+    }
+
+    void lead(int shard, long term, Books books) {
+        var leader = new Leader(
+                books, world.layout().settings(), world.layout().pacer().get(), this::send, clockNanos());
+        termByShard.put(shard, new Term(term, leader));
+        nextAnnounceMillis = 0;
+    }
+
+    boolean leads(int shard, long term) {
+        Term held = termByShard.get(shard);
+        return held != null && held.number == term;
+    }
+
+    void stepDown(int shard) {
+        termByShard.remove(shard);
+    }
+
+    void applied(int shard, List<Result> results) {
+        Term term = termByShard.get(shard);
+        if (term != null) {
+            term.leader.applied(results);
+        }
+    }
+
+    @Override
+    void onStart() {
+        termByShard.clear();
+    }
+
+    @Override
+    void onTick() {
+        long now = world.scheduler().millis();
+        termByShard.forEach(
+                (shard, term) -> world.shards().get(shard).append(term.number, term.leader.poll(clockNanos())));
+        if (now >= nextAnnounceMillis) {
+            nextAnnounceMillis = now + ANNOUNCE_MILLIS;
+            termByShard.forEach((shard, term) ->
+                    world.brokers().forEach(broker -> send(broker.name(), new Leads(shard, term.number))));
+        }
+        if (now >= nextWallTimeMillis) {
+            nextWallTimeMillis = now + WALL_TIME_MILLIS;
+            List<String> members = world.ledgers().stream().map(Node::name).toList();
+            var time = new Command.WallTime(name(), world.wallMillis() + wallErrorMillis, members);
+            world.shards().forEach(shard -> shard.forward(this, time));
+        }
+    }
+
+    @Override
+    void onMessage(Node from, Message message) {
+        Term term = termByShard.get(message.shard());
+        if (term != null) {
+            term.leader.receive(from.name(), message);
+        }
+    }
+}

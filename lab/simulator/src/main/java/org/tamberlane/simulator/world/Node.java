@@ -1,0 +1,127 @@
+package org.tamberlane.simulator.world;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.tamberlane.escrow.message.Message;
+
+/** A process. It can crash, losing all that it had in memory, or freeze, while its messages wait. */
+public abstract class Node {
+    protected final World world;
+    private final String name;
+    private final int region;
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private boolean up;
+    private boolean frozen;
+    private int incarnation;
+    private long clockAtSetNanos;
+    private long setAtNanos;
+    private long driftPerMillion;
+
+    Node(World world, String name, int region) {
+        this.world = world;
+        this.name = name;
+        this.region = region;
+    }
+
+    /** Builds the state of a fresh process. */
+    abstract void onStart();
+
+    abstract void onTick();
+
+    abstract void onMessage(Node from, Message message);
+
+    public final String name() {
+        return name;
+    }
+
+    public final int region() {
+        return region;
+    }
+
+    public final String regionName() {
+        return "region-" + region;
+    }
+
+    public final boolean isUp() {
+        return up;
+    }
+
+    public final boolean isRunning() {
+        return up && !frozen;
+    }
+
+    /** Starts the process, unless it is up. Its monotonic clock starts anywhere. */
+    public final void start() {
+        if (!up) {
+            up = true;
+            clockAtSetNanos = world.random().nextLong(-1L << 60, 1L << 60);
+            setAtNanos = world.scheduler().nanos();
+            onStart();
+        }
+    }
+
+    public final void crash() {
+        up = false;
+        frozen = false;
+        incarnation++;
+        waiting.clear();
+    }
+
+    public final void freeze() {
+        frozen = up;
+    }
+
+    /** Wakes the process, which may look at its clock before or after its messages. */
+    public final void thaw() {
+        if (frozen) {
+            frozen = false;
+            if (world.random().nextBoolean()) {
+                onTick();
+            }
+            while (!waiting.isEmpty()) {
+                waiting.remove().run();
+            }
+        }
+    }
+
+    /** Makes the monotonic clock run fast, or slow if negative, from now on. */
+    public final void drift(long perMillion) {
+        clockAtSetNanos = clockNanos();
+        setAtNanos = world.scheduler().nanos();
+        driftPerMillion = perMillion;
+    }
+
+    /** The process's monotonic clock. */
+    public final long clockNanos() {
+        long elapsed = world.scheduler().nanos() - setAtNanos;
+        return clockAtSetNanos + elapsed + elapsed / 1_000 * driftPerMillion / 1_000;
+    }
+
+    /** Runs an action in the process: now, when it thaws, or never if it is down. */
+    final void run(Runnable action) {
+        if (frozen) {
+            waiting.add(action);
+        } else if (up) {
+            action.run();
+        }
+    }
+
+    /** Runs an action later, unless the process has crashed since. */
+    final void runAfter(long delayMillis, Runnable action) {
+        int started = incarnation;
+        world.scheduler().after(delayMillis, () -> {
+            if (incarnation == started) {
+                run(action);
+            }
+        });
+    }
+
+    final void send(String peer, Message message) {
+        world.network().send(this, world.node(peer), message);
+    }
+
+    @Override
+    public final String toString() {
+        return name;
+    }
+}
