@@ -3,6 +3,7 @@ package org.tamberlane.campaign.file;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.json.CampaignJson;
@@ -15,10 +16,17 @@ public final class CampaignCells {
     /** Excel cuts a cell off at 32,767 characters. */
     private static final int LONGEST_SAFE_CELL = 32_000;
 
+    /** Taken for a number, date or truth value, such an id would come back as that of a new campaign. */
+    private static final Pattern REWRITTEN_BY_SPREADSHEETS = Pattern.compile(
+            "(?i)(?![1-9]\\d{0,10}$)\\d[\\de.:-]*|(\\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[\\d-]*(?<=\\d)|true|false");
+
     private CampaignCells() {}
 
     public static List<String> of(Campaign campaign) {
         ObjectNode json = CampaignJson.write(campaign);
+        if (REWRITTEN_BY_SPREADSHEETS.matcher(campaign.id()).matches()) {
+            json.put("id", "'" + campaign.id());
+        }
         return Column.EXPORTED.stream()
                 .map(column -> column.isList()
                         ? list(json.path("targeting").path(column.field()))

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Column(String field, Kind kind, boolean optional) {
     enum Kind {
+        ID,
         TEXT,
         WORD,
         NUMBER,
@@ -27,7 +28,7 @@ record Column(String field, Kind kind, boolean optional) {
         NUMBER_LIST
     }
 
-    static final Column ID = new Column("id", Kind.TEXT, false);
+    static final Column ID = new Column("id", Kind.ID, false);
 
     /** All of the targeting in one cell, which is read but never written. */
     static final Column TARGETING = new Column("targeting", Kind.JSON, true);

@@ -110,6 +110,7 @@ final class Sheet {
 
     private JsonNode value(Column column, String cell) {
         return switch (column.kind()) {
+            case ID -> TextNode.valueOf(cell.startsWith("'") ? cell.substring(1) : cell);
             case TEXT -> TextNode.valueOf(cell);
             case WORD -> word(cell);
             case NUMBER -> number(cell);

@@ -1,0 +1,209 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.tamberlane.admin.TestApi.START;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+
+class FinanceTest extends ApiTest {
+    private static final LocalDate DAY = LocalDate.of(2020, 1, 4);
+    private static final int CAMPAIGNS = 6;
+    private static final int WINS = 300;
+
+    private int bids;
+
+    /** These wins have no lease, so they are charged from free money until it runs out, and then written off. */
+    @BeforeEach
+    void win() {
+        for (int i = 0; i < CAMPAIGNS; i++) {
+            api.put(campaign("c" + i)
+                    .put("advertiser", i % 2 == 0 ? "acme" : "=brand()")
+                    .put("daily_budget", "0.05"));
+        }
+        var random = new Random(1);
+        for (int i = 0; i < WINS; i++) {
+            win("c" + random.nextInt(CAMPAIGNS), random.nextBoolean() ? "one" : "two", random.nextLong(3_000_000));
+        }
+    }
+
+    @Test
+    void everyReportSumsExactlyToTheWinLog() {
+        List<JsonNode> wins = api.get("/v1/wins").expect(200).lines();
+        assertThat(wins)
+                .hasSize(WINS)
+                .allSatisfy(win -> assertThat(amount(win, "cost"))
+                        .isEqualByComparingTo(amount(win, "charged").add(amount(win, "written_off"))));
+        List<JsonNode> byCampaign = api.get("/v1/spend").lines();
+        for (String column : List.of("charged", "written_off")) {
+            assertThat(sums(wins, "day", column).get("2020-01-04")).isPositive();
+            assertThat(sums(byCampaign, "campaign", column)).isEqualTo(sums(wins, "campaign", column));
+            for (String group : List.of("exchange", "day")) {
+                assertThat(sums(api.get("/v1/spend?group_by=" + group).lines(), group, column))
+                        .isEqualTo(sums(wins, group, column));
+            }
+            assertThat(sums(api.get("/v1/spend?group_by=advertiser").lines(), "advertiser", column))
+                    .isEqualTo(sums(byCampaign, "advertiser", column));
+        }
+        assertThat(api.get("/v1/campaigns/c0/spend").json()).isEqualTo(byCampaign.getFirst());
+    }
+
+    @Test
+    void budgetsThatOverflowALongSumExactly() {
+        IntStream.range(0, 12)
+                .forEach(i ->
+                        api.put(campaign("big" + i).put("advertiser", "big").put("daily_budget", "1e9")));
+        assertThat(api.get("/v1/spend?group_by=day&advertiser=big").text("budget"))
+                .isEqualTo("12000000000.00");
+    }
+
+    @Test
+    void aDayIsFinalOnlyPastTheHorizonAndLaterNoticesAreCounted() {
+        api.setWallTime(START.plus(Duration.ofDays(1)));
+        passLedgerSeconds(0, 10);
+        String yesterday = "/v1/spend?from=2020-01-04&to=2020-01-04&group_by=exchange";
+        assertThat(api.get(yesterday).lines())
+                .hasSize(2)
+                .noneMatch(line -> line.get("final").asBoolean());
+        assertThat(api.get("/v1/campaigns/c0/spend").text("day")).isEqualTo("2020-01-05");
+
+        passLedgerSeconds(10, 3_700);
+        List<JsonNode> closed = api.get(yesterday).lines();
+        assertThat(closed).hasSize(2).allMatch(line -> line.get("final").asBoolean());
+        win("c0", "two", 1);
+        assertThat(api.get(yesterday).lines()).isEqualTo(closed);
+        assertThat(api.get("/v1/refused-notices?format=csv").body())
+                .isEqualTo("exchange,day,notices\ntwo,2020-01-05,1\n");
+        assertThat(api.get("/v1/refused-notices?to=2020-01-04").lines()).isEmpty();
+        assertThat(api.get("/v1/campaigns/c0/spend?day=2019-01-01").expect(404).text("field"))
+                .isEqualTo("day");
+    }
+
+    @Test
+    void aDownloadThatBreaksOffIsDetectedAndResumes() {
+        List<JsonNode> all = api.get("/v1/wins").lines();
+        api.shards.getLast().failingWinRow = 20;
+        assertThatExceptionOfType(UncheckedIOException.class).isThrownBy(() -> api.get("/v1/wins"));
+        api.shards.getLast().failingWinRow = -1;
+
+        for (int received = 1; received <= WINS; received += 23) {
+            assertThat(after(all.get(received - 1))).isEqualTo(all.subList(received, WINS));
+        }
+        IntStream.range(0, CAMPAIGNS).forEach(i -> win("c" + i, "one", 1));
+        assertThat(after(all.getLast())).hasSize(CAMPAIGNS);
+        api.get("/v1/wins?after=w1_5").expect(400);
+    }
+
+    @Test
+    void winsAreFilteredByCampaignExchangeDayAndTime() {
+        List<String> expected = api.get("/v1/wins").lines().stream()
+                .filter(win -> win.get("campaign").asText().equals("c1")
+                        && win.get("exchange").asText().equals("two"))
+                .map(win -> win.get("bid_id").asText())
+                .toList();
+        assertThat(api.get("/v1/wins?campaign=c1&exchange=two&day=2020-01-04").lines())
+                .extracting(win -> win.get("bid_id").asText())
+                .isNotEmpty()
+                .isEqualTo(expected);
+        assertThat(api.get("/v1/wins?from=2020-01-04&to=2020-01-04").lines()).hasSize(WINS);
+        assertThat(api.get("/v1/wins?day=2020-01-05").lines()).isEmpty();
+        assertThat(api.get("/v1/wins?from=2020-01-04T13:00:10+01:00&to=2020-01-04T12:00:20Z")
+                        .lines())
+                .hasSize(10);
+        assertThat(api.get("/v1/wins?from=monday").expect(400).text("field")).isEqualTo("from");
+    }
+
+    @Test
+    void textFromUsersAndExchangesRunsNoFormula() {
+        assertThat(api.call("GET", "/v1/spend", "", "Accept", "text/csv").body())
+                .contains("c1,'=brand(),");
+        assertThat(api.get("/v1/wins?format=csv").body()).contains(",\"'=cmd(\"\"a\"\",1)\",\"'\r1\",");
+        assertThat(api.get("/v1/wins").lines().getFirst().get("request_id").asText())
+                .isEqualTo("=cmd(\"a\",1)");
+    }
+
+    @Test
+    void theHistoryShowsWhoChangedEachBudget() {
+        api.setWallTime(START.plusSeconds(60));
+        api.patch("c0", "{\"bid_cpm\": 1}");
+        api.patch(
+                "c0",
+                "{\"daily_budget\": 40, \"total_budget\": 90}",
+                "Authorization",
+                "Bearer " + TestApi.token("write"));
+        assertThat(api.get("/v1/budget-changes?campaign=c0&format=csv").body()).isEqualTo("""
+                campaign,version,time,actor,day,daily_budget,previous_daily_budget,total_budget,previous_total_budget
+                c0,1,2020-01-04T12:00:00Z,on-call,2020-01-04,0.05,,,
+                c0,3,2020-01-04T12:01:00Z,manager,2020-01-04,40.00,0.05,90.00,
+                """);
+        assertThat(api.get("/v1/budget-changes").lines()).hasSize(CAMPAIGNS + 1);
+    }
+
+    private List<JsonNode> after(JsonNode win) {
+        return api.get("/v1/wins?after=" + win.get("cursor").asText())
+                .expect(200)
+                .lines();
+    }
+
+    private void passLedgerSeconds(int from, int to) {
+        for (long second = from; second < to; second++) {
+            for (MemoryShard shard : api.shards) {
+                shard.commit(new Command.Step(second * 1000, 1000));
+            }
+        }
+    }
+
+    private void win(String id, String exchange, long costNanos) {
+        MemoryShard shard = api.shardOf(id);
+        shard.catchUp();
+        int number =
+                shard.read(books -> books.reports().standing(id).orElseThrow().number());
+        int index = api.shards.indexOf(shard);
+        long millis = START.plusSeconds(bids).toEpochMilli();
+        var bid = new Bid(
+                index,
+                number,
+                1,
+                (int) DAY.toEpochDay(),
+                1,
+                0,
+                bids++,
+                1,
+                2_500_000,
+                1_000_000,
+                millis,
+                exchange,
+                "c",
+                "=cmd(\"a\",1)",
+                "\r1");
+        var notice = new Notice(Notice.Kind.WIN, bid, costNanos, millis + 1);
+        shard.commit(new Command.Settle("broker", new Message.Notices(index, bids, List.of(notice))));
+    }
+
+    private static Map<String, BigDecimal> sums(List<JsonNode> lines, String key, String column) {
+        Map<String, BigDecimal> sums = new TreeMap<>();
+        lines.forEach(
+                line -> sums.merge(line.get(key).asText(), amount(line, column).setScale(9), BigDecimal::add));
+        return sums;
+    }
+
+    private static BigDecimal amount(JsonNode line, String column) {
+        return new BigDecimal(line.get(column).asText());
+    }
+}

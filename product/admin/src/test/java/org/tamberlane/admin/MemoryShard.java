@@ -1,0 +1,64 @@
+package org.tamberlane.admin;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.WinRow;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
+
+/** Real books behind a replica that lags as far as it may: it applies nothing until it is told to catch up. */
+final class MemoryShard implements Shard {
+    final List<Command> submitted = new CopyOnWriteArrayList<>();
+    volatile Consumer<Command> beforeSubmit = _ -> {};
+    volatile long failingWinRow = -1;
+
+    private final Books leader = new Books();
+    private final Books replica = new Books();
+    private final Queue<byte[]> unapplied = new ArrayDeque<>();
+    private final List<WinRow> wins = new ArrayList<>();
+
+    @Override
+    public Result submit(Command command) {
+        beforeSubmit.accept(command);
+        submitted.add(command);
+        return commit(command);
+    }
+
+    /** As if it came through another node. */
+    synchronized Result commit(Command command) {
+        byte[] entry = CommandCodec.encode(List.of(command));
+        unapplied.add(entry);
+        return leader.apply(entry, _ -> {}).getFirst();
+    }
+
+    @Override
+    public synchronized void catchUp() {
+        while (!unapplied.isEmpty()) {
+            replica.apply(unapplied.remove(), wins::add);
+        }
+    }
+
+    @Override
+    public synchronized <T> T read(Function<Books, T> query) {
+        return query.apply(replica);
+    }
+
+    @Override
+    public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
+        List<WinRow> rows = read(_ -> List.copyOf(wins));
+        for (long row = fromRow; row < rows.size(); row++) {
+            if (row == failingWinRow) {
+                throw new UnavailableException("the win log is damaged");
+            }
+            visitor.visit(row, rows.get((int) row));
+        }
+    }
+}

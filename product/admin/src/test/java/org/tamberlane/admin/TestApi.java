@@ -1,0 +1,161 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.node.config.FleetConfig;
+
+/** The admin API on a loopback port, over two shards in memory. */
+final class TestApi implements AutoCloseable {
+    static final Instant START = Instant.parse("2020-01-04T12:00:00Z");
+
+    private static final String FLEET = """
+            version: 1
+            tls: {ca_file: ca, cert_file: cert, key_file: key}
+            regions: [{name: east, notice_url: "http://127.0.0.1:1"}]
+            ledgers: [{name: ledger, region: east, host: 127.0.0.1}]
+            brokers: [{name: broker, region: east, host: 127.0.0.1}]
+            exchanges: [{name: one, key_files: [one]}, {name: two, key_files: [two]}]
+            signing: {sign_with: 1, keys: [{id: 1, file: signing}]}
+            admin_tokens:
+              - {name: finance, role: read, file: read}
+              - {name: manager, role: write, file: write}
+              - {name: on-call, role: operate, file: operate}
+            """;
+
+    final List<MemoryShard> shards = List.of(new MemoryShard(), new MemoryShard());
+    final AdminApi api;
+
+    private final HttpServer server;
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    /** An answer that has passed the {@link Contract}. */
+    record Answer(HttpResponse<String> response) {
+        int status() {
+            return response.statusCode();
+        }
+
+        String body() {
+            return response.body();
+        }
+
+        Answer expect(int status) {
+            assertThat(status()).as(body()).isEqualTo(status);
+            return this;
+        }
+
+        JsonNode json() {
+            return Json.parse(body(), "");
+        }
+
+        String text(String pointer) {
+            return json().at("/" + pointer).asText();
+        }
+
+        List<JsonNode> lines() {
+            return body().lines().map(line -> Json.parse(line, "")).toList();
+        }
+    }
+
+    TestApi(Path dir) throws IOException {
+        for (String role : List.of("read", "write", "operate")) {
+            Files.writeString(dir.resolve(role), token(role));
+        }
+        FleetConfig fleet = FleetConfig.read(Files.writeString(dir.resolve("fleet.yaml"), FLEET));
+        api = new AdminApi(shards, () -> fleet);
+        setWallTime(START);
+        shards.forEach(Shard::catchUp);
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", api);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+    }
+
+    static String token(String role) {
+        return "a-token-that-may-" + role;
+    }
+
+    static ObjectNode campaign(String id) {
+        return Json.parseObject("""
+                {"advertiser": "acme", "daily_budget": "100", "bid_cpm": "2.50", "creatives":
+                 [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "<b>ad</b>", "domain": "acme.example"}]}""").put("id", id);
+    }
+
+    static String lines(Stream<?> rows) {
+        return rows.map(row -> row + "\n").collect(Collectors.joining());
+    }
+
+    URI uri(String path) {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
+    }
+
+    MemoryShard shardOf(String id) {
+        return shards.get(Terms.shardOf(id, shards.size()));
+    }
+
+    void setWallTime(Instant time) {
+        shards.forEach(shard -> shard.commit(new Command.WallTime("ledger", time.toEpochMilli(), List.of("ledger"))));
+    }
+
+    Answer get(String path) {
+        return call("GET", path, "");
+    }
+
+    Answer put(ObjectNode campaign, String... headers) {
+        return call("PUT", "/v1/campaigns/" + campaign.get("id").asText(), campaign.toString(), headers);
+    }
+
+    Answer patch(String id, String patch, String... headers) {
+        return call("PATCH", "/v1/campaigns/" + id, patch, headers);
+    }
+
+    Answer bulk(String method, String query, String body) {
+        String type = body.startsWith("{") ? "application/x-ndjson" : "text/csv";
+        return call(method, "/v1/campaigns" + query, body, "Content-Type", type);
+    }
+
+    Answer call(String method, String path, String body, String... headers) {
+        var request = HttpRequest.newBuilder(uri(path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", "Bearer " + token("operate"));
+        for (int i = 0; i < headers.length; i += 2) {
+            request.setHeader(headers[i], headers[i + 1]);
+        }
+        try {
+            HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            Contract.check(response);
+            return new Answer(response);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        server.stop(0);
+    }
+}

@@ -1,0 +1,177 @@
+package org.tamberlane.campaign;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.NotBlank;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.campaign.file.CampaignCells;
+import org.tamberlane.campaign.file.CampaignFile;
+import org.tamberlane.campaign.file.FormulaGuard;
+import org.tamberlane.campaign.file.Row;
+import org.tamberlane.campaign.file.UnreadableFileException;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+class CsvTest {
+    private final Campaign stored = CampaignJson.read(Samples.everyField());
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,status,daily_budget,targeting.countries\na,active,1234.50,USA|GBR\n",
+                "\uFEFFid,status,daily_budget,countries\r\na,active,1234.5,\"USA, GBR\"",
+                "id,status,daily_budget,countries\ra,active,1234.5,USA|GBR\r",
+                "sep=;\nID;Status;Daily Budget;Countries;\n;;;;\na;Active;1.234,50;usa|gbr;\n;;;;\n",
+                "Spring plan, \"draft\"\n\nid\tversion\tstatus\tdaily_budget\tcountries\na\t\tACTIVE\t$1,234.50\tUS|GB\n",
+                "id, status, daily_budget, countries\n  \na, active, \"1\u00a0234,5\", \"[\"\"USA\"\",\"\"GBR\"\"]\"\n",
+                "id,status,daily_budget,countries\na,active,1.2345E+03,\"USA\nGBR\"\n"
+            })
+    void everySpellingOfAFileGivesTheSameEdit(String csv) throws IOException {
+        Campaign edited = apply(csv);
+        assertThat(edited.id()).isEqualTo("a");
+        assertThat(edited.status()).isEqualTo(Campaign.Status.ACTIVE);
+        assertThat(edited.dailyBudget()).hasToString("1234.50");
+        assertThat(edited.offer().targeting().countries()).containsExactly("USA", "GBR");
+        assertThat(edited.totalBudget()).isEqualTo(stored.totalBudget());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-01-15T14:30:00Z      | 2027-01-15T14:30:00Z
+            2027-01-15 20:00:00+0530  | 2027-01-15T14:30:00Z
+            2027-01-15 14:30:00.25 UTC| 2027-01-15T14:30:00.250Z
+            2027-01-15 09:30          | 2027-01-15T14:30:00Z
+            2027-01-15                | 2027-01-15T05:00:00Z
+            1/15/2027 9:30 PM         | 2027-01-16T02:30:00Z
+            1/15/27 12:00:00 AM       | 2027-01-15T05:00:00Z
+            15/01/2027 09:30:00       | 2027-01-15T14:30:00Z
+            02.01.2027                | 2027-01-02T05:00:00Z
+            15-JAN-27                 | 2027-01-15T05:00:00Z
+            January 15, 2027          | 2027-01-15T05:00:00Z
+            """)
+    void aTimeWithNoOffsetIsInTheCampaignsZone(String cell, String instant) throws IOException {
+        assertThat(apply("id;start_time\na;" + cell).offer().startTime()).hasToString(instant);
+    }
+
+    @Test
+    void anAmountThatReadsBothWaysFollowsTheRestOfTheFile() throws IOException {
+        assertThat(apply("id;daily_budget\na;1.234\nb;2,50").dailyBudget()).hasToString("1234.00");
+        assertThat(apply("id;daily_budget\na;1.234\nb;2.50").dailyBudget()).hasToString("1.234");
+        assertThat(apply("id;daily_budget\na;1,234\nb;2.50").dailyBudget()).hasToString("1234.00");
+        assertThat(apply("id,daily_budget\na,1.234").dailyBudget()).hasToString("1.234");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id;daily_budget/a;1.234          | could mean 1.234 or 1234
+            id,daily_budget/a,"1,234"        | could mean 1234 or 1.234
+            id,daily_budget/a,1,234.50       | cell 3 has no heading
+            id,daily_budget/a,#REF!          | not '#REF!'
+            id,daily_budget/a,€5             | not '€5'
+            id,daily_budget,countries/a,5    | fewer cells than the header
+            id,start_time/a,01-02-2027       | day or the month first
+            id,start_time/a,2027-02-30       | must be a time
+            id,start_time/a,2027-02-01 25:00 | must be a time
+            id,countries/a,"[""USA"",""GB"   | not valid JSON
+            """)
+    void aCellThatIsNotClearIsRefused(String csv, String message) {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> apply(csv.replace('/', '\n')))
+                .withMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /                         | the file is empty
+            name,daily_budget/a,5     | header with an id column
+            id,budget/a,5             | 'budget' is not a field
+            id,status,Status/a,b,c    | 'Status' twice
+            id,status/a,paused/b,"pau | row 3 is not valid CSV
+            """)
+    void aFileThatIsNotClearIsRefused(String csv, String message) {
+        assertThatExceptionOfType(UnreadableFileException.class)
+                .isThrownBy(() -> rows(csv.replace('/', '\n')))
+                .withMessageContaining(message);
+    }
+
+    @Test
+    void anotherEncodingIsRefusedByName() {
+        var latin = new ByteArrayInputStream("id,advertiser\na,Café".getBytes(ISO_8859_1));
+        assertThatExceptionOfType(UnreadableFileException.class)
+                .isThrownBy(() -> CampaignFile.CSV.read(latin))
+                .withMessageContaining("UTF-8");
+    }
+
+    @Test
+    void rowsAreNumberedAsASpreadsheetShowsThem() throws IOException {
+        List<Row> rows = rows("Title\n\nid,Countries\na,\"USA\nGBR\"\n\nb,USA\n");
+        assertThat(rows).extracting(Row::number).containsExactly(4, 6);
+        assertThat(rows.getFirst().columnOf("targeting.countries[1]")).isEqualTo("Countries");
+    }
+
+    @Test
+    void anEmptyCellClearsWhatIsOptionalAndNeverResumesACampaign() throws IOException {
+        Campaign edited = apply("id,status,daily_budget,time_zone,total_budget,countries\nspring-sale,,,,,");
+        assertThat(edited.status()).isEqualTo(Campaign.Status.PAUSED);
+        assertThat(edited.dailyBudget()).isEqualTo(stored.dailyBudget());
+        assertThat(edited.offer().timeZone()).isEqualTo(stored.offer().timeZone());
+        assertThat(edited.totalBudget()).isNull();
+        assertThat(edited.offer().targeting().countries()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"007", "1E5", "12-1", "1234567890123456", "mar-27", "true"})
+    void anIdThatASpreadsheetWouldRewriteIsMarkedAsText(String id) throws IOException {
+        List<String> cells =
+                CampaignCells.of(CampaignJson.read(Samples.everyField().put("id", id)));
+        assertThat(cells.getFirst()).isEqualTo("'" + id);
+        assertThat(apply("id\n" + cells.getFirst()).id()).isEqualTo(id);
+    }
+
+    @Property(seed = "1", tries = 300)
+    void anExportRunsNoFormulaAndImportsBackUnchanged(
+            @ForAll @Size(min = 1, max = 3)
+                    List<
+                                    @NotBlank @StringLength(min = 1, max = 5)
+                                    @Chars({'=', '+', '-', '@', '\'', '"', ',', ';', '|', '[', ' ', '0', 'a', 'é'})
+                                    String>
+                            texts)
+            throws IOException {
+        ObjectNode json = Samples.everyField().put("advertiser", texts.getFirst());
+        texts.forEach(json.withObjectProperty("targeting").putArray("segments")::add);
+        Campaign campaign = CampaignJson.read(json);
+        List<String> cells =
+                CampaignCells.of(campaign).stream().map(FormulaGuard::add).toList();
+        assertThat(cells).noneMatch(cell -> cell.matches("(?s)\\s*[=+@-].*"));
+
+        String csv = String.join(",", CampaignCells.HEADINGS) + "\n"
+                + cells.stream()
+                        .map(cell -> '"' + cell.replace("\"", "\"\"") + '"')
+                        .collect(Collectors.joining(","));
+        assertThat(CampaignJson.read(rows(csv).getFirst().json())).isEqualTo(campaign);
+    }
+
+    private Campaign apply(String csv) throws IOException {
+        return CampaignJson.patch(stored, rows(csv).getFirst().json());
+    }
+
+    private static List<Row> rows(String csv) throws IOException {
+        return CampaignFile.CSV.read(new ByteArrayInputStream(csv.getBytes(UTF_8)));
+    }
+}
