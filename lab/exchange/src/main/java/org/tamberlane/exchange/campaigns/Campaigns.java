@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -20,17 +21,18 @@ public record Campaigns(AdminClient admin) {
         }
     }
 
-    /** Creates or replaces them. */
-    public void load(List<Campaign> campaigns) throws IOException {
+    /** Creates or replaces them, and returns the time that the admin API took. */
+    public Duration load(List<Campaign> campaigns) throws IOException {
+        long nanos = 0;
         for (List<Campaign> batch : campaigns.stream()
                 .gather(Gatherers.windowFixed(CAMPAIGNS_PER_CALL))
                 .toList()) {
-            admin.write("POST", "/v1/campaigns", lines(batch));
+            String lines = batch.parallelStream().map(CampaignLines::line).collect(Collectors.joining());
+            long startNanos = System.nanoTime();
+            admin.write("POST", "/v1/campaigns", lines);
+            nanos += System.nanoTime() - startNanos;
         }
-    }
-
-    public static String lines(List<Campaign> campaigns) {
-        return campaigns.parallelStream().map(CampaignLines::line).collect(Collectors.joining());
+        return Duration.ofNanos(nanos);
     }
 
     /** Saves the campaigns and their spend so far for the audit, unless an earlier part of the record has. */

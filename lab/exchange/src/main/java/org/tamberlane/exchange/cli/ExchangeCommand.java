@@ -187,7 +187,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
         Exchange exchange = Exchange.start(plan);
         Duration cpu = exchange.await();
         Series series = Series.read(record, exchange.part());
-        Files.writeString(record.resolve("seconds-" + exchange.part().generator() + ".csv"), series.csv(_ -> Map.of()));
+        Files.writeString(Series.file(record, exchange.part()), series.csv(_ -> Map.of()));
         Tally total = series.total();
         out.printf(
                 Locale.ROOT,

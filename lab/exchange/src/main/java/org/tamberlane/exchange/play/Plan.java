@@ -84,6 +84,10 @@ public final class Plan {
         return this;
     }
 
+    public Path record() {
+        return record;
+    }
+
     public Duration duration() {
         return phases.stream().map(Phase::duration).reduce(Duration.ZERO, Duration::plus);
     }

@@ -41,6 +41,11 @@ public final class Series {
         return series;
     }
 
+    /** Where a part's series is kept. */
+    public static Path file(Path record, Part part) {
+        return record.resolve("seconds-" + part.generator() + ".csv");
+    }
+
     public int length() {
         return seconds.size();
     }

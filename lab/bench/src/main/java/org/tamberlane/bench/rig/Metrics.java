@@ -1,0 +1,28 @@
+package org.tamberlane.bench.rig;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import org.tamberlane.command.ClusterFile;
+
+/** Reads a node's {@code /metrics}. */
+public final class Metrics {
+    private static final int PATIENCE_MILLIS = 30_000;
+
+    private Metrics() {}
+
+    /** The sum of a metric's samples, over all labels. */
+    public static double sum(ClusterFile.Node node, String name) throws IOException {
+        URLConnection connection = URI.create(node.url() + "/metrics").toURL().openConnection();
+        connection.setReadTimeout(PATIENCE_MILLIS);
+        try (InputStream body = connection.getInputStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                    .sum();
+        }
+    }
+}

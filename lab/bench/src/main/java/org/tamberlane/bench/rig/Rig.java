@@ -1,0 +1,122 @@
+package org.tamberlane.bench.rig;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tamberlane.audit.Audit;
+import org.tamberlane.audit.check.Report;
+import org.tamberlane.audit.witness.Witness;
+import org.tamberlane.cluster.ClusterSpec;
+import org.tamberlane.cluster.LocalCluster;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.campaigns.AdminClient;
+import org.tamberlane.exchange.campaigns.Campaigns;
+import org.tamberlane.exchange.play.Plan;
+import org.tamberlane.exchange.workload.Campaign;
+
+/** A cluster in a temporary folder, and the record of all that is played against it. */
+public final class Rig {
+    private static final Duration INDEXING_LIMIT = Duration.ofMinutes(5);
+
+    private final Path dir;
+    private final LocalCluster cluster;
+    private final Console console;
+    private final Thread onExit;
+
+    private Rig(Path dir, LocalCluster cluster, Console console) {
+        this.dir = dir;
+        this.cluster = cluster;
+        this.console = console;
+        this.onExit = new Thread(() -> {
+            cluster.killAll();
+            console.out().println("The cluster is stopped. Its logs, its data and the record are in " + dir);
+            console.out().flush();
+        });
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    /** Unless it is {@link #discard}ed or {@link #keep}t, the cluster ends with this process and its folder stays. */
+    public static Rig up(String name, ClusterSpec spec, Console console) throws IOException {
+        console.step(
+                "Starting %d ledger nodes, %d brokers and %d bidders in %d regions, with a win window of %d s",
+                spec.ledgers(),
+                spec.regions() * spec.brokers(),
+                spec.regions() * spec.bidders(),
+                spec.regions(),
+                spec.winWindow().toSeconds());
+        Path dir = Files.createTempDirectory("tamberlane-" + name + "-");
+        return new Rig(dir, LocalCluster.up(dir, spec), console);
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
+    }
+
+    public Path record() {
+        return dir.resolve("record");
+    }
+
+    public AdminClient admin() {
+        return AdminClient.of(cluster.file());
+    }
+
+    public Witness witness() {
+        return new Witness(Audit.adminApi(cluster.file()), record());
+    }
+
+    /** Returns once every bidder knows them all, with the time that the admin API took. */
+    public Duration load(List<Campaign> campaigns) throws IOException, InterruptedException {
+        console.step("Loading %,d campaigns", campaigns.size());
+        var store = new Campaigns(admin());
+        Duration importing = store.load(campaigns);
+        store.saveTo(record());
+        Instant limit = Instant.now().plus(INDEXING_LIMIT);
+        for (ClusterFile.Node bidder : cluster.file().withRole("bidder")) {
+            while (Metrics.sum(bidder, "tamberlane_bidder_campaigns") < campaigns.size()) {
+                if (Instant.now().isAfter(limit)) {
+                    throw new UserError(
+                            bidder.name() + " did not get all campaigns; see " + cluster.logOf(bidder.name()));
+                }
+                Thread.sleep(200);
+            }
+        }
+        cluster.awaitReady();
+        return importing;
+    }
+
+    public Trial play(Plan plan, Trial.Script script) throws IOException, InterruptedException {
+        return Trial.run(plan, this::servers, script);
+    }
+
+    public Report audit() throws IOException {
+        console.step("Auditing");
+        return Audit.run(cluster.file(), record());
+    }
+
+    /** Leaves the cluster running after this process. */
+    public void keep() {
+        Runtime.getRuntime().removeShutdownHook(onExit);
+    }
+
+    public void discard() throws IOException {
+        cluster.killAll();
+        Runtime.getRuntime().removeShutdownHook(onExit);
+        try (Stream<Path> files = Files.walk(dir)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private List<Meter.Server> servers() {
+        return cluster.file().nodes().stream()
+                .map(node -> new Meter.Server(node.role(), node.pid()))
+                .toList();
+    }
+}

@@ -1,0 +1,47 @@
+package org.tamberlane.bench.scenario;
+
+import static java.util.stream.Collectors.joining;
+import static org.tamberlane.exchange.summary.Tally.Count.BIDS;
+import static org.tamberlane.exchange.summary.Tally.Count.LOSSES_SENT;
+import static org.tamberlane.exchange.summary.Tally.Count.REQUESTS;
+import static org.tamberlane.exchange.summary.Tally.Count.WINS_ACKNOWLEDGED;
+
+import java.util.Locale;
+import org.tamberlane.bench.rig.Console;
+import org.tamberlane.bench.rig.Trial;
+import org.tamberlane.exchange.summary.Tally;
+
+/** The lines that every scenario's report has. */
+final class Figures {
+    private Figures() {}
+
+    static void printLoad(Trial trial, int from, int to, Console console) {
+        Tally tally = trial.series().between(from, to);
+        int seconds = to - from;
+        console.figure(
+                "Each second",
+                "%,d requests, %,d bids, %,d wins, %,d loss notices",
+                tally.get(REQUESTS) / seconds,
+                tally.get(BIDS) / seconds,
+                tally.get(WINS_ACKNOWLEDGED) / seconds,
+                tally.get(LOSSES_SENT) / seconds);
+        console.figure("Latency", "%s; %.3f%% late or unanswered", tally.latencies(), 100 * tally.missedShare());
+        console.figure("Win notices", "p50 %.0f ms, p99 %.0f ms", tally.winMillis(50), tally.winMillis(99));
+        console.figure(
+                "Cores in use",
+                "%s",
+                Trial.ROLES.stream()
+                        .map(role -> String.format(
+                                Locale.ROOT,
+                                "%ss %.2f",
+                                role,
+                                trial.meter().cpuSeconds(role::equals, from, to) / seconds))
+                        .collect(joining(", ")));
+        console.figure(
+                "Largest resident memory",
+                "%s",
+                Trial.ROLES.stream()
+                        .map(role -> role + " " + trial.meter().peakMegabytes(role, from, to) + " MB")
+                        .collect(joining(", ")));
+    }
+}
