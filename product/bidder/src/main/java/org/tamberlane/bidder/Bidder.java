@@ -14,6 +14,8 @@ import org.tamberlane.bidder.bid.Catalog;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeDesk;
+import org.tamberlane.bidder.rehearsal.Rehearsal;
+import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.command.UserError;
 import org.tamberlane.http.HttpListener;
@@ -21,6 +23,8 @@ import org.tamberlane.http.ListenerSettings;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.BidderTemplate;
+import org.tamberlane.node.config.HttpsFiles;
 
 /** The bidder process: how its parts are wired, when it is ready, and how it stops. */
 final class Bidder implements Service {
@@ -30,11 +34,15 @@ final class Bidder implements Service {
     /** Longer than a notice waits before it is spooled. */
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
+    private static final int REHEARSED_REQUESTS = 20_000;
+    private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(2);
+
     private final Catalog catalog;
     private final Uplink uplink;
     private final HttpListener listener;
     private volatile Settings settings;
     private volatile boolean loaded;
+    private volatile boolean warm;
 
     Bidder(Node<BidderConfig> node) throws IOException {
         String region = node.self().region();
@@ -58,6 +66,10 @@ final class Bidder implements Service {
         node.readiness().add("bids", this::whyNoBids);
         node.readiness().add("notices", this::whyNoNotices);
         addGauges(meters);
+        Thread.ofPlatform()
+                .daemon()
+                .name("rehearsal")
+                .start(() -> rehearse(node.fleet().bidders().kernelGuard()));
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
                 node.self().listenOn(listener.address().getPort()),
@@ -66,16 +78,31 @@ final class Bidder implements Service {
 
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) {
         BidderConfig self = node.self();
+        HttpsFiles https = node.fleet().bidHttps();
+        BidderTemplate template = node.fleet().bidders();
         return new ListenerSettings(
                 self.listenOn(self.bidPort()).resolve(),
-                null,
+                https == null ? null : https.load(),
                 self.threads(),
                 Auctioneer.MAX_BODY_BYTES,
-                Duration.ofMinutes(2),
-                true);
+                template.idleTimeout(),
+                template.kernelGuard());
+    }
+
+    private void rehearse(boolean kernelGuard) {
+        try {
+            Rehearsal.run(REHEARSED_REQUESTS, REHEARSAL_LIMIT, kernelGuard);
+        } catch (IOException e) {
+            LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
+        } finally {
+            warm = true;
+        }
     }
 
     private Optional<String> whyNoBids() {
+        if (!warm) {
+            return Optional.of("warming up");
+        }
         if (uplink.shardsWithPermit() == 0) {
             return Optional.of("no permit from the ledger");
         }
@@ -96,6 +123,7 @@ final class Bidder implements Service {
     }
 
     private void addGauges(Meters meters) {
+        meters.watchSigningKeys(() -> settings);
         meters.gauge("connections", "Open connections to the bid address.", listener::connections);
         meters.gauge(
                 "campaigns", "Campaigns in the index.", () -> catalog.index().size());

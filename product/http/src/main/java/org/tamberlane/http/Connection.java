@@ -48,6 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
     private boolean serving;
     private boolean postponed;
     private boolean unflushed;
+    private boolean writeQueued;
     /** The request being handled, or an earlier one, is the last that will be answered. */
     private boolean ending;
 
@@ -189,7 +190,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
         }
     }
 
-    private void writeWaiting() {
+    void writeWaiting() {
+        writeQueued = false;
         Place first;
         while ((first = waiting.peek()) != null && first.answer != null) {
             write(first.answer, waiting.remove().last);
@@ -289,7 +291,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
             try {
                 worker.loop.execute(() -> {
                     answer = given;
-                    writeWaiting();
+                    if (!writeQueued) { // Answers tend to come many at a time, and can share one write.
+                        writeQueued = true;
+                        worker.loop.execute(Connection.this::writeWaiting);
+                    }
                 });
             } catch (RejectedExecutionException e) {
                 LOG.debug("An answer came after the listener had closed");

@@ -8,7 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.framing.BufferBudget;
@@ -64,14 +66,16 @@ final class Worker {
     void adopt(Channel channel, long earliestArrivalNanos) {
         connectionCount.incrementAndGet();
         loop.execute(() -> {
-            SslContext tls = settings.tls();
+            SSLContext tls = settings.tls();
             var gate = new SocketGate(channel, clock, earliestArrivalNanos, ring, tls != null);
             var connection = new Connection(this, channel, gate, new RequestReader(settings.maxBodyBytes(), budget));
             channel.config().setRecvByteBufAllocator(readBuffers);
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             channel.pipeline().addLast(gate);
             if (tls != null) {
-                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                SSLEngine engine = tls.createSSLEngine();
+                engine.setUseClientMode(false);
+                channel.pipeline().addLast(new SslHandler(engine));
             }
             channel.pipeline().addLast(connection);
             connections.add(connection);
@@ -101,7 +105,8 @@ final class Worker {
 
     void close() {
         // Answers that were handed over earlier are written before the loop closes its sockets.
-        loop.submit(() -> {}).awaitUninterruptibly();
+        loop.submit(() -> List.copyOf(connections).forEach(Connection::writeWaiting))
+                .awaitUninterruptibly();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         encoder.close();
         if (ring != null) {

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.http.RawClient.post;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayInputStream;
@@ -218,14 +216,15 @@ class HttpListenerTest {
     }
 
     private HttpListener start(Duration idleTimeout) throws Exception {
-        SslContext tls = https
-                ? SslContextBuilder.forServer(new CertificateBuilder()
-                                .subject("CN=localhost")
-                                .setIsCertificateAuthority(true)
-                                .buildSelfSigned()
-                                .toKeyManagerFactory())
-                        .build()
-                : null;
+        SSLContext tls = null;
+        if (https) {
+            var certificate = new CertificateBuilder()
+                    .subject("CN=localhost")
+                    .setIsCertificateAuthority(true)
+                    .buildSelfSigned();
+            tls = SSLContext.getInstance("TLS");
+            tls.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
+        }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
                 new ListenerSettings(address, tls, 1, MAX_BODY_BYTES, idleTimeout, kernelGuard), loop -> this::handle);

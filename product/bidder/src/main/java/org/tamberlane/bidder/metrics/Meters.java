@@ -7,8 +7,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.tamberlane.bidder.notice.NoticeOutcome;
 import org.tamberlane.bidder.notice.NoticeUrls;
+import org.tamberlane.bidder.settings.Settings;
 
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */
 public final class Meters {
@@ -54,6 +56,20 @@ public final class Meters {
                 .name(PREFIX + name)
                 .help(help)
                 .callback(gauge -> gauge.call(value.getAsDouble()))
+                .register(registry);
+    }
+
+    public void watchSigningKeys(Supplier<Settings> latest) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + "signing_key")
+                .help("1 for the key that signs, and 0 for each key that only verifies.")
+                .labelNames("id")
+                .callback(gauge -> {
+                    Settings settings = latest.get();
+                    for (String id : settings.signingSecretsById().keySet()) {
+                        gauge.call(id.equals(settings.signingKeyId()) ? 1 : 0, id);
+                    }
+                })
                 .register(registry);
     }
 

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticePrice;
-import org.tamberlane.bidder.Target;
+import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.message.Bid;

@@ -1,4 +1,4 @@
-package org.tamberlane.bidder;
+package org.tamberlane.bidder.route;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package org.tamberlane.bidder;
+package org.tamberlane.bidder.route;
 
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
 
 /** Serves the bid address on one thread: admits bid requests by their key, and notices by their token. */
-final class Router implements RequestHandler {
+public final class Router implements RequestHandler {
     private static final Answer NOT_FOUND = Answer.error(404, "bid requests go to /bid/EXCHANGE");
     private static final Answer NO_SUCH_EXCHANGE = Answer.error(404, "no exchange has that name");
     private static final Answer WRONG_KEY = Answer.error(401, "the key is missing or wrong");
@@ -36,7 +36,7 @@ final class Router implements RequestHandler {
     private Settings settings;
     private NoticeUrls urls;
 
-    Router(Supplier<Settings> latestSettings, BidEndpoint bids, List<NoticeDesk> desksByShard, Meters meters) {
+    public Router(Supplier<Settings> latestSettings, BidEndpoint bids, List<NoticeDesk> desksByShard, Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
         this.desksByShard = desksByShard;

@@ -1,0 +1,89 @@
+package org.tamberlane.bidder.rehearsal;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wallet.Wallet;
+
+/** A real wallet with no ledger behind it: a stand-in for the broker grants whatever it asks. One thread steps it. */
+public final class PlayMoney {
+    private static final String BROKER = "stand-in";
+
+    private final Feed<Listing> listings = new Feed<>();
+    private final Feed<Definition> definitions = new Feed<>();
+    private final ArrayDeque<Message> fromWallet = new ArrayDeque<>();
+    private final Map<Integer, Long> usedNanosByCampaign = new HashMap<>();
+    private final Wallet wallet;
+    private long lastLease;
+    private long stampMillis;
+
+    public PlayMoney(List<Offer> offers, Wallet.Listener listener) {
+        for (int number = 0; number < offers.size(); number++) {
+            Offer offer = offers.get(number);
+            definitions.add(new Definition(number + 1, number, CampaignCodec.encode(offer)));
+            listings.add(new Listing(number + 1, number, 1, 0, true, number + 1, offer.bidCostNanos(), false));
+        }
+        wallet = new Wallet(
+                0,
+                BROKER,
+                BROKER,
+                List.of(BROKER),
+                (_, message) -> fromWallet.add(message),
+                listener,
+                new SplittableRandom(),
+                System.nanoTime());
+    }
+
+    public Wallet wallet() {
+        return wallet;
+    }
+
+    /** What the wallet has reported as used, over all campaigns. */
+    public long usedNanos() {
+        return usedNanosByCampaign.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Ticks the wallet and answers it. */
+    public void step(Stops stops) {
+        wallet.tick(System.nanoTime());
+        while (!fromWallet.isEmpty()) {
+            Message answer = switch (fromWallet.remove()) {
+                case Message.Open open -> new Message.Opened(0, open.nonce(), ++lastLease);
+                case Message.Renewal renewal -> reply(renewal, stops);
+                case Message.FetchDefinitions fetch -> Message.Definitions.page(fetch, definitions);
+                case Message other -> throw new IllegalStateException("a wallet sent " + other);
+            };
+            wallet.receive(BROKER, answer, System.nanoTime());
+        }
+    }
+
+    private Message reply(Message.Renewal renewal, Stops stops) {
+        for (Report report : renewal.reports()) {
+            usedNanosByCampaign.put(report.campaign(), report.usedNanos());
+        }
+        return new Message.Reply(
+                0,
+                renewal.lease(),
+                renewal.sequence(),
+                Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI,
+                ++stampMillis,
+                false,
+                stops,
+                renewal.reports().stream()
+                        .map(report -> new Grant(report.campaign(), report.generation(), report.wantedNanos()))
+                        .toList(),
+                listings.after(renewal.listingsSeen()));
+    }
+}

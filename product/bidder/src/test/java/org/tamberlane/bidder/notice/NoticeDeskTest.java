@@ -1,0 +1,136 @@
+package org.tamberlane.bidder.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.bidder.notice.Samples.loss;
+import static org.tamberlane.bidder.notice.Samples.win;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+
+@Timeout(60)
+@SuppressWarnings("FutureReturnValueIgnored")
+class NoticeDeskTest {
+    private static final long SECOND = 1_000_000_000L;
+
+    @TempDir
+    Path dataDir;
+
+    private final List<Message.Notices> sent = new ArrayList<>();
+    private BlockingQueue<Runnable> controlTasks;
+    private NoticeDesk desk;
+
+    @BeforeEach
+    void open() throws IOException {
+        controlTasks = new LinkedBlockingQueue<>();
+        desk = new NoticeDesk(0, dataDir, (_, message) -> sent.add((Message.Notices) message), controlTasks::add);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        desk.close();
+    }
+
+    @Test
+    void answersEachNoticeOnlyWithItsReceipt() {
+        CompletableFuture<NoticeOutcome> first = submit(win(1));
+        CompletableFuture<NoticeOutcome> second = submit(win(2));
+        desk.tick("a", 0);
+        desk.receive(new Message.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)));
+        assertThat(first).isNotDone();
+
+        acknowledge(Receipt.SAVED, Receipt.GONE);
+        assertThat(first).isCompletedWithValue(NoticeOutcome.SAVED);
+        assertThat(second).isCompletedWithValue(NoticeOutcome.GONE);
+        assertThat(desk.noticesInMemory()).isZero();
+    }
+
+    @Test
+    void repeatsAfterSilenceAndAtOnceToANewBroker() {
+        submit(win(1));
+        desk.tick("a", 0);
+        desk.tick("a", 1);
+        assertThat(sent).hasSize(1);
+        desk.tick("b", 2);
+        desk.tick("b", SECOND);
+        acknowledge(Receipt.SAVED);
+        desk.tick("b", 9 * SECOND);
+        assertThat(sent).hasSize(3).containsOnly(sent.getFirst());
+    }
+
+    @Test
+    void aRefusedWinIsForwardedAfterARestartAndALossIsNot() throws Exception {
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        CompletableFuture<NoticeOutcome> lost = submit(loss(2));
+        desk.tick("a", 0);
+        desk.tick("a", NoticeDesk.PATIENCE_NANOS);
+        assertThat(won.get()).isEqualTo(NoticeOutcome.SPOOLED);
+        assertThat(lost.get()).isEqualTo(NoticeOutcome.UNSAVED);
+
+        close();
+        open();
+        controlTasks.take().run();
+        desk.tick("a", 0);
+        desk.tick("a", 3600 * SECOND);
+        assertThat(sent.getLast().notices()).containsExactly(win(1));
+        assertThat(desk.spoolBytes()).isPositive();
+
+        acknowledge(Receipt.SAVED);
+        while (desk.spoolBytes() > 0) {
+            Thread.sleep(5);
+        }
+        assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
+    }
+
+    @Test
+    void aWinThatTheDiskRefusesIsForwardedFromMemory() throws Exception {
+        Files.delete(dataDir.resolve("notices-0"));
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        desk.tick("a", 0);
+        desk.tick("a", NoticeDesk.PATIENCE_NANOS);
+        assertThat(won.get()).isEqualTo(NoticeOutcome.UNSAVED);
+
+        sent.clear();
+        controlTasks.take().run();
+        desk.tick("a", 3600 * SECOND);
+        assertThat(sent.getLast().notices()).containsExactly(win(1));
+    }
+
+    @Test
+    void shedsLossesFirstAndThenSpoolsWinsWithoutWaiting() throws Exception {
+        for (int i = 0; i < NoticeDesk.SHED_LOSSES_AT; i++) {
+            submit(win(i));
+        }
+        assertThat(submit(loss(0))).isCompletedWithValue(NoticeOutcome.UNSAVED);
+        for (int i = NoticeDesk.SHED_LOSSES_AT; i < NoticeDesk.SPOOL_WINS_AT - 1; i++) {
+            submit(win(i));
+        }
+        desk.tick("a", 0);
+        CompletableFuture<NoticeOutcome> oneTooMany = submit(win(NoticeDesk.SPOOL_WINS_AT));
+        desk.tick("a", 1);
+        assertThat(oneTooMany.get()).isEqualTo(NoticeOutcome.SPOOLED);
+    }
+
+    private CompletableFuture<NoticeOutcome> submit(Notice notice) {
+        var outcome = new CompletableFuture<NoticeOutcome>();
+        desk.submit(notice, outcome::complete);
+        return outcome;
+    }
+
+    private void acknowledge(Receipt... receipts) {
+        desk.receive(new Message.Receipts(0, sent.getLast().batch(), List.of(receipts)));
+    }
+}

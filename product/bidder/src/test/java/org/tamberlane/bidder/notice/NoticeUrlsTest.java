@@ -1,0 +1,92 @@
+package org.tamberlane.bidder.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.bidder.notice.NoticeUrls.Reading;
+import org.tamberlane.bidder.route.Target;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+
+class NoticeUrlsTest {
+    private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
+    private final Bid bid = Samples.bid(1, "plain", 1_000_000);
+
+    @ParameterizedTest
+    @CsvSource({
+        "1.25, WIN, 1250000",
+        "0, WIN, 0",
+        "9, WIN, 9000000",
+        "1.25&added=1, WIN, 1250000",
+        "'', UNPRICED_WIN, 2500000",
+        "${AUCTION_PRICE}, UNPRICED_WIN, 2500000",
+        "%24%7BAUCTION_PRICE%7D, UNPRICED_WIN, 2500000",
+        "-1, UNPRICED_WIN, 2500000",
+        "a/b?c, UNPRICED_WIN, 2500000",
+    })
+    void pricesAWin(String price, Notice.Kind kind, long costNanos) {
+        assertThat(read(urls, winUrl(bid, price))).isEqualTo(new Reading.Settle(new Notice(kind, bid, costNanos, 0)));
+    }
+
+    @Test
+    void multipliesByTheQuantity() {
+        Bid several = Samples.bid(1, "plain", 30_300_000);
+        assertThat(read(urls, winUrl(several, "2.50")))
+                .isEqualTo(new Reading.Settle(new Notice(Notice.Kind.WIN, several, 75_750_000, 0)));
+    }
+
+    @Test
+    void anAuditAndALossThatIsNoLossSettleNothing() {
+        assertThat(read(urls, winUrl(bid, "AUDIT"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("0"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("${AUCTION_LOSS}"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("102")))
+                .isEqualTo(new Reading.Settle(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, 0)));
+    }
+
+    @Test
+    void aTokenServesOnlyItsOwnPurpose() {
+        assertThat(read(urls, winUrl(bid, "1&reason=102").replace("/win/", "/loss/")))
+                .isEqualTo(Reading.Nothing.NOT_OURS);
+        assertThat(read(urls, lossUrl("1&price=1").replace("/loss/", "/win/"))).isEqualTo(Reading.Nothing.NOT_OURS);
+    }
+
+    @Test
+    void anOldKeyVerifiesUntilItIsRemoved() {
+        var rotated = new NoticeUrls(Samples.settings(Map.of("1", new byte[] {1}, "2", new byte[] {2}), "2"));
+        var retired = new NoticeUrls(Samples.settings(Map.of("2", new byte[] {2}), "2"));
+        assertThat(read(rotated, winUrl(bid, "1"))).isInstanceOf(Reading.Settle.class);
+        assertThat(read(retired, winUrl(bid, "1"))).isEqualTo(Reading.Nothing.NOT_OURS);
+    }
+
+    @Test
+    void alteredTokensAndRandomUrlsSettleNothing() {
+        var random = new Random(1);
+        for (int i = 0; i < 2_000; i++) {
+            var input = new byte[random.nextInt(1 << random.nextInt(8))];
+            random.nextBytes(input);
+            NoticeFuzzer.fuzzerTestOneInput(input);
+        }
+    }
+
+    private String winUrl(Bid won, String price) {
+        var out = new JsonOutput();
+        urls.writeWin(won, price, out);
+        return out.toString();
+    }
+
+    private String lossUrl(String reason) {
+        var out = new JsonOutput();
+        urls.writeLoss(bid, out);
+        return out.toString().replace("${AUCTION_LOSS}", reason);
+    }
+
+    private static Reading read(NoticeUrls reader, String url) {
+        return reader.read(Target.parse(url), 0);
+    }
+}

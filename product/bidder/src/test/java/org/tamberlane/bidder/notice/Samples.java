@@ -1,0 +1,49 @@
+package org.tamberlane.bidder.notice;
+
+import java.util.List;
+import java.util.Map;
+import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.notice.PriceCipher;
+import org.tamberlane.auction.notice.PriceFormat;
+import org.tamberlane.auction.notice.PriceUnit;
+import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+
+final class Samples {
+    static final long RESERVED_NANOS = 2_500_000;
+    static final Settings SETTINGS = settings(Map.of("1", new byte[] {1}), "1");
+
+    private Samples() {}
+
+    static Settings settings(Map<String, byte[]> signingSecrets, String signWith) {
+        var encrypted = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, new PriceCipher("AAAA", "BBBB"));
+        return new Settings(
+                Map.of(
+                        "plain",
+                        new Exchange(ExchangeSettings.standard("plain", true), 0, "key", List.of()),
+                        "encrypted",
+                        new Exchange(
+                                new ExchangeSettings("encrypted", null, null, 80, true, encrypted),
+                                0,
+                                "key",
+                                List.of())),
+                "https://notices.example/prefix",
+                signingSecrets,
+                signWith);
+    }
+
+    static Bid bid(long number, String exchange, long quantityMillionths) {
+        return new Bid(
+                0, 7, 1, 20_000, 9, 0, number, 5, RESERVED_NANOS, quantityMillionths, 6, exchange, "c", "r", "i");
+    }
+
+    static Notice win(long number) {
+        return new Notice(Notice.Kind.WIN, bid(number, "plain", 1_000_000), 1_000, 8);
+    }
+
+    static Notice loss(long number) {
+        return new Notice(Notice.Kind.FINAL_LOSS, win(number).bid().forLoss(), 0, 8);
+    }
+}

@@ -1,0 +1,61 @@
+package org.tamberlane.bidder.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.bidder.notice.Samples.win;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpoolTest {
+    @TempDir
+    Path dataDir;
+
+    @Test
+    void keepsWhatIsAppendedWhileASegmentIsForwarded() throws IOException {
+        try (var spool = new Spool(0, dataDir)) {
+            spool.append(List.of(List.of(win(1))));
+            Spool.Segment first = spool.oldest().orElseThrow();
+            spool.append(List.of(List.of(win(2))));
+            spool.remove(first);
+
+            Spool.Segment second = spool.oldest().orElseThrow();
+            assertThat(second.batches()).containsExactly(List.of(win(2)));
+            spool.remove(second);
+            assertThat(spool.oldest()).isEmpty();
+            assertThat(spool.bytes()).isZero();
+        }
+    }
+
+    @Test
+    void damageToOneRecordCostsNoOther() throws IOException {
+        Path file;
+        try (var spool = new Spool(0, dataDir)) {
+            spool.append(List.of(List.of(win(1)), List.of(win(2)), List.of(win(3))));
+            file = spool.oldest().orElseThrow().file();
+        }
+        byte[] sound = Files.readAllBytes(file);
+        int record = sound.length / 3;
+        for (int at = record; at < 2 * record; at++) {
+            byte[] flipped = sound.clone();
+            flipped[at] ^= 0x10;
+            assertThat(reopen(file, flipped).batches()).containsExactly(List.of(win(1)), List.of(win(3)));
+            assertThat(reopen(file, Arrays.copyOf(sound, at)).batches()).containsExactly(List.of(win(1)));
+        }
+        try (var spool = new Spool(0, dataDir)) {
+            spool.remove(spool.oldest().orElseThrow());
+            assertThat(Path.of(file + ".damaged")).exists();
+        }
+    }
+
+    private Spool.Segment reopen(Path file, byte[] content) throws IOException {
+        Files.write(file, content);
+        try (var spool = new Spool(0, dataDir)) {
+            return spool.oldest().orElseThrow();
+        }
+    }
+}

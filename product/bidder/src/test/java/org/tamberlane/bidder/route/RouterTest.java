@@ -1,0 +1,237 @@
+package org.tamberlane.bidder.route;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.bid.BidderParts;
+import org.tamberlane.bidder.bid.Catalog;
+import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.rehearsal.PlayMoney;
+import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.http.Responder;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.BufferBudget;
+import org.tamberlane.http.framing.RequestReader;
+
+/** The request path over a real index and wallet, with a client that the test controls. */
+@Timeout(60)
+class RouterTest {
+    private static final long MILLIS = 1_000_000;
+    private static final long BID_NANOS = 2_500_000;
+    private static final String URL = "/bid/x?key=old+key";
+    private static final String CAMPAIGN = """
+            {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "2.50", "creatives":
+             [{"id": "b", "type": "banner", "sizes": ["1x1"], "markup": "m", "domain": "a.example"}]}""";
+    private static final String BODY = """
+            {"id": "r", "tmax": 60000, "imp": [{"id": "1", "banner": {"w": 1, "h": 1}}]}""";
+
+    private final Catalog catalog = new Catalog(1, Runnable::run);
+    private final PlayMoney money =
+            new PlayMoney(List.of(CampaignJson.parse(CAMPAIGN).offer()), catalog.listenerFor(0));
+    private Settings settings = settings("old+key", "new-key");
+    private final Router router = new Router(
+            () -> settings,
+            new BidEndpoint(
+                    new BidderParts("east", Duration.ofMinutes(5), catalog, List.of(money.wallet()), (_, _, _) -> {}),
+                    0),
+            List.of(),
+            new Meters(new PrometheusRegistry()));
+
+    @BeforeEach
+    void fund() throws Exception {
+        stepUntil(
+                Stops.NONE,
+                () -> money.wallet().permit().isFunded(0) && catalog.index().size() == 1);
+        // The first request loads classes, which could use up a permit on a slow machine.
+        post(URL, "", BODY, new Client().refusingBids());
+        renew(Stops.NONE);
+    }
+
+    @Test
+    void takesAnyCurrentKeyFromTheUrlOrAHeader() throws Exception {
+        for (String url : List.of(URL, "/bid/x?key=old%2Bkey", "/bid/x?a=b&key=new-key")) {
+            assertThat(post(url, "", "{", new Client()).status).isEqualTo(400);
+        }
+        for (String header : List.of("x-api-KEY: new-key\r\n", "Authorization: Bearer new-key\r\n")) {
+            assertThat(post("/bid/x", header, "{", new Client()).status).isEqualTo(400);
+        }
+        for (String url :
+                List.of("/bid/x", "/bid/x?key=", "/bid/x?key=new-ke", "/bid/x?monkey=new-key", "/bid/x?key=%")) {
+            assertThat(post(url, "", BODY, new Client()).status).isEqualTo(401);
+        }
+        settings = settings("new-key");
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(401);
+        assertThat(post("/bid/y?key=new-key", "", BODY, new Client()).status).isEqualTo(404);
+    }
+
+    @Test
+    void bidsNoFurtherThanItsSliceAndReportsWhatItSent() throws Exception {
+        int sent = 0;
+        while (post(URL, "", BODY, new Client()).status == 200) {
+            sent++;
+        }
+        renew(Stops.NONE);
+        assertThat(sent).isPositive();
+        assertThat(money.usedNanos()).isEqualTo(sent * BID_NANOS);
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(200);
+    }
+
+    @Test
+    void unsentAndTestBidsUseNoMoney() throws Exception {
+        Client tested = null;
+        for (int i = 0; i < 50; i++) {
+            assertThat(post(URL, "", BODY, new Client().refusingBids()).status).isEqualTo(204);
+            tested = post(URL, "", BODY.replace("\"tmax\"", "\"test\": 1, \"tmax\""), new Client());
+            assertThat(tested.status).isEqualTo(200);
+        }
+        renew(Stops.NONE);
+        assertThat(money.usedNanos()).isZero();
+
+        JsonNode bid = new ObjectMapper().readTree(tested.body).at("/seatbid/0/bid/0");
+        String burl = bid.get("burl").asText().replace("${AUCTION_PRICE}", "1");
+        assertThat(post(burl, "", "", new Client()).status).isEqualTo(204);
+        assertThat(post(burl.replace("/win/", "/win/A"), "", "", new Client()).status)
+                .isEqualTo(403);
+    }
+
+    @Test
+    void mustSendByTheEarlierOfDeadlineAndPermit() throws Exception {
+        assertThat(post(URL, "", BODY, new Client()).deadlineNanos)
+                .isEqualTo(money.wallet().permit().untilNanos());
+
+        var old = new Client();
+        old.arrivalNanos = money.wallet().permit().untilNanos() - 60_000 * MILLIS;
+        assertThat(post(URL, "", BODY, old).deadlineNanos).isEqualTo(old.arrivalNanos + (60_000 - 10) * MILLIS);
+    }
+
+    @Test
+    void makesNoBidForARequestThatWaitedTooLong() throws Exception {
+        var late = new Client();
+        late.arrivalNanos -= 60_000 * MILLIS;
+        assertThat(post(URL, "", BODY, late).status).isEqualTo(204);
+    }
+
+    @Test
+    void shedsAQueuedRequestWithoutParsingIt() throws Exception {
+        var queued = new Client();
+        queued.backlogNanos = 36 * MILLIS;
+        assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
+        queued.backlogNanos = 34 * MILLIS;
+        assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
+    }
+
+    @Test
+    void obeysTheStopSwitch() throws Exception {
+        for (Stops stops : List.of(
+                new Stops(true, List.of(), List.of()),
+                new Stops(false, List.of("east"), List.of()),
+                new Stops(false, List.of(), List.of("x")))) {
+            renew(stops);
+            assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
+        }
+        renew(new Stops(false, List.of("west"), List.of("y")));
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(200);
+    }
+
+    @Test
+    void stopsBiddingWhenItsPermitRunsOut() throws Exception {
+        while (money.wallet().permit().isValid(System.nanoTime())) {
+            Thread.sleep(50);
+        }
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
+    }
+
+    private void renew(Stops stops) throws InterruptedException {
+        long stamp = money.wallet().permit().stampMillis();
+        stepUntil(stops, () -> money.wallet().permit().stampMillis() > stamp + 1);
+    }
+
+    private void stepUntil(Stops stops, BooleanSupplier done) throws InterruptedException {
+        while (!done.getAsBoolean()) {
+            Thread.sleep(5);
+            money.step(stops);
+        }
+    }
+
+    private Client post(String target, String headers, String body, Client client) throws Exception {
+        byte[] bytes = ("POST " + target + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n"
+                        + body)
+                .getBytes(UTF_8);
+        var reader = new RequestReader(1 << 20, new BufferBudget(0));
+        reader.feed(bytes, bytes.length);
+        router.handle(reader.peek(), client);
+        return client;
+    }
+
+    private static Settings settings(String... keys) {
+        var exchange = new Exchange(ExchangeSettings.standard("x", false), 10 * MILLIS, "X-Api-Key", List.of(keys));
+        return new Settings(Map.of("x", exchange), "http://notices.example", Map.of("1", new byte[] {1}), "1");
+    }
+
+    private static final class Client implements Responder {
+        long arrivalNanos = System.nanoTime();
+        long backlogNanos;
+        boolean takesBids = true;
+        long deadlineNanos;
+        int status;
+        String body;
+
+        Client refusingBids() {
+            takesBids = false;
+            return this;
+        }
+
+        @Override
+        public long arrivalNanos() {
+            return arrivalNanos;
+        }
+
+        @Override
+        public long backlogNanos(long nowNanos) {
+            return backlogNanos;
+        }
+
+        @Override
+        public void send(Answer answer) {
+            var bytes = answer.encode(UnpooledByteBufAllocator.DEFAULT, false);
+            status = Integer.parseInt(bytes.toString(9, 3, UTF_8));
+            bytes.release();
+        }
+
+        @Override
+        public boolean sendBefore(long deadline, ByteBuffer json) {
+            deadlineNanos = deadline;
+            status = 200;
+            body = UTF_8.decode(json).toString();
+            return takesBids;
+        }
+
+        @Override
+        public Consumer<Answer> defer() {
+            return this::send;
+        }
+
+        @Override
+        public boolean postponeIfBehind() {
+            return false;
+        }
+    }
+}
