@@ -98,7 +98,9 @@ public final class Replica<R> implements Closeable {
      * and then call {@link #found}.
      */
     public static void seed(Path directory, int shard, long term, ReplicatedState.Snapshot state) throws IOException {
-        SnapshotFiles snapshots = new SnapshotFiles(new ShardFolder(directory, shard));
+        ShardFolder folder = new ShardFolder(directory, shard);
+        folder.format();
+        SnapshotFiles snapshots = new SnapshotFiles(folder);
         snapshots.publish(TermIndex.valueOf(term, SEED_INDEX), snapshots.write(state));
     }
 
@@ -135,7 +137,11 @@ public final class Replica<R> implements Closeable {
         try {
             return load(folder, state);
         } catch (IOException | RuntimeException e) {
-            if (!isDamage(e) || settings.members().size() == 1) {
+            boolean isFromAnotherVersion = Throwables.getCausalChain(e).stream()
+                    .anyMatch(ShardMachine.UnreadableSnapshotException.class::isInstance);
+            if (isFromAnotherVersion
+                    || !folder.diskWorks()
+                    || settings.members().size() == 1) {
                 throw new IOException("Can't load the log in " + settings.directory() + ": " + e.getMessage(), e);
             }
             LOG.error("A shard's files are damaged. They are now in {}; rebuilding from peers", folder.setAside(), e);
@@ -157,13 +163,6 @@ public final class Replica<R> implements Closeable {
                     folder.snapshots().toFile(), "entries before " + firstLogged + " are missing");
         }
         return machine;
-    }
-
-    /** Tells files that make no sense from files that can't be read or written at present. */
-    private static boolean isDamage(Exception failure) {
-        List<Throwable> causes = Throwables.getCausalChain(failure);
-        return causes.stream().anyMatch(CorruptedFileException.class::isInstance)
-                || causes.stream().skip(1).noneMatch(IOException.class::isInstance);
     }
 
     private void fail(Throwable cause) {

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -170,10 +171,11 @@ final class ShardMachine<R> extends BaseStateMachine {
             state.reset();
             return;
         }
+        snapshots.verify(latest);
         try (InputStream in = snapshots.open(latest)) {
             state.restore(in);
-        } catch (RuntimeException e) {
-            throw new IOException("Can't read " + latest.getFile().getPath() + ": " + e.getMessage(), e);
+        } catch (IOException | RuntimeException e) {
+            throw new UnreadableSnapshotException(latest.getFile().getPath(), e);
         }
         setLastAppliedTermIndex(latest.getTermIndex());
     }
@@ -219,6 +221,13 @@ final class ShardMachine<R> extends BaseStateMachine {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("Interrupted while a snapshot was being written", e);
+        }
+    }
+
+    /** The file is as it was written, so it is not damaged, but the state can't make sense of it. */
+    static final class UnreadableSnapshotException extends IOException {
+        UnreadableSnapshotException(Path file, Exception cause) {
+            super("Can't read " + file + ": " + cause.getMessage(), cause);
         }
     }
 }

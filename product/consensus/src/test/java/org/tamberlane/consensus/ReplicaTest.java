@@ -95,6 +95,11 @@ class ReplicaTest {
         }
         cluster.start(follower);
         cluster.assertNothingLost();
+
+        cluster.stop(follower);
+        Files.writeString(files(follower, "raft-meta").getFirst(), "term=?");
+        cluster.start(follower);
+        cluster.assertNothingLost();
     }
 
     @Test

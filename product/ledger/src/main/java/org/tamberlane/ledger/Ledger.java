@@ -31,9 +31,6 @@ import org.tamberlane.node.config.LedgerConfig;
 
 /** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
 public final class Ledger implements Service {
-    /** Bounds the replay after a restart to a few seconds. */
-    static final long SNAPSHOT_EVERY_BYTES = 128 << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
 
     private final Node<LedgerConfig> node;

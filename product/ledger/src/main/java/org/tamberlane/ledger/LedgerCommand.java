@@ -26,12 +26,15 @@ import picocli.CommandLine.Mixin;
             RestoreCommand.class
         })
 public final class LedgerCommand implements Subcommand, Callable<Integer> {
+    /** Bounds the replay after a restart to a few seconds. */
+    private static final long SNAPSHOT_EVERY_BYTES = Long.getLong("tamberlane.snapshot-every-bytes", 128 << 20);
+
     @Mixin
     private NodeOptions options;
 
     @Override
     public Integer call() throws Exception {
-        Node.run(options, FleetConfig::ledger, node -> new Ledger(node, Ledger.SNAPSHOT_EVERY_BYTES, Node::crash));
+        Node.run(options, FleetConfig::ledger, node -> new Ledger(node, SNAPSHOT_EVERY_BYTES, Node::crash));
         return 0;
     }
 }

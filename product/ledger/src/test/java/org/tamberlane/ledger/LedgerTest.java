@@ -102,8 +102,8 @@ class LedgerTest {
 
         fleet.awaitReady(ALL);
         assertWins(3_500, ALL);
-        assertThat(get("c", "/v1/bidding").getFirst().path("stopped").asBoolean())
-                .isTrue();
+        assertThat(get("c", "/v1/bidding").getFirst().path("enabled").toString())
+                .isEqualTo("false");
     }
 
     @Test

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.SizeInBytes;
 
 /**
  * Where one shard's log, votes and snapshots lie. Its witness mark says that the log is this member's own, and not the
@@ -12,6 +14,7 @@ import org.apache.ratis.protocol.RaftGroupId;
  */
 public final class ShardFolder {
     private static final long GROUP_ID_PREFIX = 0x74616d6265726c61L;
+    private static final int TRIAL_BYTES = 16 << 20;
 
     private final Path parent;
     private final RaftGroupId groupId;
@@ -42,6 +45,18 @@ public final class ShardFolder {
         return root.resolve("snapshot.unfinished");
     }
 
+    /** Lays out an empty log. Ratis would otherwise do so at the first start, and delete any snapshot. */
+    public void format() throws IOException {
+        try (RaftStorage storage = RaftStorage.newBuilder()
+                .setDirectory(root.toFile())
+                .setOption(RaftStorage.StartupOption.FORMAT)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .build()) {
+            storage.initialize();
+        }
+        Durable.syncTree(root);
+    }
+
     public boolean isWitness() {
         return Files.exists(witnessMark());
     }
@@ -61,6 +76,19 @@ public final class ShardFolder {
     public void syncNames() throws IOException {
         Durable.sync(root);
         Durable.sync(parent);
+    }
+
+    /** Tells a shard that won't load because it is damaged from one on a disk that is full or read-only. */
+    public boolean diskWorks() throws IOException {
+        Path trial = root.resolve("trial");
+        try {
+            Durable.sync(Files.write(trial, new byte[TRIAL_BYTES]));
+            return true;
+        } catch (IOException e) {
+            return false;
+        } finally {
+            Files.deleteIfExists(trial);
+        }
     }
 
     /** Keeps damaged files for the operator, and leaves the shard as on an empty disk. */

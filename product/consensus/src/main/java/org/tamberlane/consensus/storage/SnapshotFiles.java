@@ -38,7 +38,6 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
 
     /** Writes a snapshot to the side, for {@link #publish}, and returns its checksum. */
     public MD5Hash write(ReplicatedState.Snapshot snapshot) throws IOException {
-        Files.createDirectories(folder.snapshots());
         MessageDigest digest = MD5FileUtil.newMD5();
         try (OutputStream out = new BufferedOutputStream(
                 new DigestOutputStream(Files.newOutputStream(folder.unfinishedSnapshot()), digest), BUFFER_BYTES)) {
@@ -58,13 +57,15 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
         cleanupOldSnapshots(KEEP_TWO);
     }
 
-    /** Opens a snapshot after checking all of it. */
-    public InputStream open(SingleFileSnapshotInfo snapshot) throws IOException {
+    public void verify(SingleFileSnapshotInfo snapshot) throws IOException {
         Path file = snapshot.getFile().getPath();
         if (!MD5FileUtil.computeMd5ForFile(file.toFile())
                 .equals(snapshot.getFile().getFileDigest())) {
             throw new CorruptedFileException(file.toFile(), "it does not match its checksum");
         }
-        return new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
+    }
+
+    public InputStream open(SingleFileSnapshotInfo snapshot) throws IOException {
+        return new BufferedInputStream(Files.newInputStream(snapshot.getFile().getPath()), BUFFER_BYTES);
     }
 }
