@@ -170,6 +170,7 @@ public final class Auctioneer<T> {
             bid.propose(campaign, position);
             if (buyer.reserve(bid)) {
                 writer.add(bid, opportunity.imp, campaign.text(fit.creativeIndex), fit, exchange);
+                buyer.countMatches(campaign.attachment, MatchOutcome.BID, 1);
                 winningSlot = candidates.slot();
                 break;
             }
@@ -177,7 +178,7 @@ public final class Auctioneer<T> {
         }
         int weight = sampler.nextWeight(opportunity.wallMillis);
         if (weight > 0) {
-            countMatches(index, fundedSlots, winningSlot, weight);
+            countLosers(fundedSlots, winningSlot, weight);
         }
         if (winningSlot >= 0) {
             return null;
@@ -185,19 +186,20 @@ public final class Auctioneer<T> {
         return refusedSlots.isEmpty() ? NoBidReason.NO_FUNDED_MATCH : NoBidReason.NO_MONEY;
     }
 
-    private void countMatches(CampaignIndex<T> index, long[] fundedSlots, int winningSlot, int weight) {
+    private void countLosers(long[] fundedSlots, int winningSlot, int weight) {
         int refused = refusedSlots.size();
         Arrays.sort(refusedSlots.elements(), 0, refused);
-        candidates.start(index, opportunity, null);
-        for (IndexedCampaign<T> campaign = candidates.next(); campaign != null; campaign = candidates.next()) {
+        candidates.startSample();
+        for (IndexedCampaign<T> campaign = candidates.nextInSample();
+                campaign != null;
+                campaign = candidates.nextInSample()) {
             int slot = candidates.slot();
-            if (slot == winningSlot) {
-                buyer.countMatches(campaign.attachment, MatchOutcome.BID, weight);
-            } else if (campaign.rules.match(opportunity, random, fit)) {
+            if (slot != winningSlot && campaign.rules.match(opportunity, random, fit)) {
                 boolean outbid = winningSlot >= 0
                         && Candidates.isFunded(fundedSlots, slot)
                         && Arrays.binarySearch(refusedSlots.elements(), 0, refused, slot) < 0;
-                buyer.countMatches(campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
+                buyer.countMatches(campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, (int)
+                        Math.min((long) weight * candidates.sampleWeight(), Integer.MAX_VALUE));
             }
         }
     }

@@ -28,6 +28,6 @@ public interface Buyer<T> {
     /** Appends the whole loss URL. Called only for exchanges whose losses are final. */
     void writeLossUrl(Bid<T> bid, JsonOutput out);
 
-    /** Reports that about {@code impressions} more impressions that the campaign matched ended this way. */
+    /** Reports that about {@code impressions} more impressions that the campaign matched ended this way. Bids are exact. */
     void countMatches(T campaign, MatchOutcome outcome, int impressions);
 }

@@ -3,7 +3,7 @@ package org.tamberlane.auction;
 import java.util.SplittableRandom;
 
 /**
- * Picks the imps for which every matching campaign is counted, which costs far more than finding the winner. Each second
+ * Picks the imps for which the campaigns that matched but did not bid are counted, which costs far more than finding the winner. Each second
  * starts by picking every imp, and the odds halve after every few picks. So counts are exact in light traffic, and their
  * cost grows only with the logarithm of the rate.
  */

@@ -100,16 +100,17 @@ public final class CampaignIndex<T> {
             List<IndexedCampaign<T>> removed, List<IndexedCampaign<T>> added) {
         Long2ObjectOpenHashMap<LongArrayList> additions = new Long2ObjectOpenHashMap<>();
         for (IndexedCampaign<T> campaign : removed) {
-            for (long key : campaign.anchors()) {
+            for (long key : campaign.anchors) {
                 additions.computeIfAbsent(key, _ -> new LongArrayList());
             }
         }
         added.sort((a, b) -> Long.compare(b.rank, a.rank));
         for (IndexedCampaign<T> campaign : added) {
-            for (long key : campaign.anchors()) {
+            for (long key : campaign.anchors) {
                 LongArrayList postings = additions.computeIfAbsent(key, _ -> new LongArrayList(Postings.WORDS));
                 postings.add(campaign.rank);
                 postings.add(campaign.signature);
+                postings.add(campaign.fingerprints);
             }
         }
         return additions;

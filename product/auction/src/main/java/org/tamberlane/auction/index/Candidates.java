@@ -1,6 +1,7 @@
 package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
@@ -20,22 +21,34 @@ import org.tamberlane.auction.rules.Opportunity;
  * one thread.
  */
 public final class Candidates<T> {
+    /** A sample takes this many entries from a longer list, so that its cost does not grow with the index. */
+    private static final int SAMPLED_PER_LIST = 32;
+
     private final SplittableRandom random;
 
     /** The unread rest of each list: a price no lower than its next candidate's, with the list's number as the slot. */
     private final LongHeapPriorityQueue heads = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
 
     private final List<long[]> lists = new ArrayList<>();
+    private final LongArrayList listKeys = new LongArrayList();
     private final IntArrayList positions = new IntArrayList();
 
     /** The slots at the current price that have not been handed out. */
     private final IntArrayList tied = new IntArrayList();
 
+    private final Fingerprints fingerprints = new Fingerprints();
     private CampaignIndex<T> index = CampaignIndex.empty();
-    private long @Nullable [] fundedSlots;
+    private long[] fundedSlots = {};
     private long signature;
     private long lowestRank;
     private int slot;
+
+    /** False while going over keys whose campaigns a private auction shuts out. */
+    private boolean takesCandidates;
+
+    private int sampledList;
+    private int sampledAt;
+    private int sampleStride;
 
     public Candidates(SplittableRandom random) {
         this.random = random;
@@ -46,12 +59,8 @@ public final class Candidates<T> {
         return word < fundedSlots.length && (fundedSlots[word] >>> slot & 1) != 0;
     }
 
-    /**
-     * Starts a walk.
-     *
-     * @param fundedSlots the campaigns to keep to, or null for all
-     */
-    public void start(CampaignIndex<T> index, Opportunity opportunity, long @Nullable [] fundedSlots) {
+    /** Starts a walk over the funded campaigns. */
+    public void start(CampaignIndex<T> index, Opportunity opportunity, long[] fundedSlots) {
         this.index = index;
         this.fundedSlots = fundedSlots;
         Context context = opportunity.request.context;
@@ -59,22 +68,24 @@ public final class Candidates<T> {
         lowestRank = Postings.lowestRank(opportunity.lowestFloorCpmNanos());
         heads.clear();
         lists.clear();
+        listKeys.clear();
         positions.clear();
         tied.clear();
+        fingerprints.clear();
+        takesCandidates = true;
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
             open(opportunity.marketplace.deals.get(i).key);
         }
-        if (opportunity.hasOpenAuction()) {
-            Place place = context.place();
-            open(context.properties);
-            open(context.segments);
-            open(place.city);
-            open(place.regions);
-            open(context.categories);
-            open(place.country);
-            open(context.operatingSystem);
-            open(IndexedCampaign.EVERYTHING);
-        }
+        takesCandidates = opportunity.hasOpenAuction();
+        Place place = context.place();
+        open(context.properties);
+        open(context.segments);
+        open(place.city);
+        open(place.regions);
+        open(context.categories);
+        open(place.country);
+        open(context.operatingSystem);
+        open(IndexedCampaign.EVERYTHING);
     }
 
     public @Nullable IndexedCampaign<T> next() {
@@ -87,9 +98,60 @@ public final class Candidates<T> {
         return index.campaign(slot);
     }
 
+    /** Starts over on the same imp, for a random sample of its candidates, funded or not and in no order. */
+    public void startSample() {
+        sampledList = -1;
+    }
+
+    public @Nullable IndexedCampaign<T> nextInSample() {
+        while (advanceSample()) {
+            long[] list = lists.get(sampledList);
+            if (mayMatch(list, sampledAt)) {
+                slot = Postings.slot(list[sampledAt]);
+                IndexedCampaign<T> campaign = index.campaign(slot);
+                if (!isInEarlierList(campaign)) {
+                    return campaign;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** How many candidates the last one in the sample stands for. */
+    public int sampleWeight() {
+        return sampleStride;
+    }
+
     /** Of the campaign last returned. */
     public int slot() {
         return slot;
+    }
+
+    private boolean advanceSample() {
+        sampledAt += sampleStride * Postings.WORDS;
+        if (sampledList >= 0 && sampledAt < lists.get(sampledList).length) {
+            return true;
+        }
+        if (++sampledList == lists.size()) {
+            return false;
+        }
+        sampleStride = Math.ceilDiv(lists.get(sampledList).length / Postings.WORDS, SAMPLED_PER_LIST);
+        sampledAt = random.nextInt(sampleStride) * Postings.WORDS;
+        return true;
+    }
+
+    private boolean isInEarlierList(IndexedCampaign<T> campaign) {
+        for (int i = 0; i < sampledList; i++) {
+            if (Arrays.binarySearch(campaign.anchors, listKeys.getLong(i)) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean mayMatch(long[] list, int at) {
+        return fingerprints.anyMarked(list[at + Postings.FINGERPRINTS])
+                && Signature.overlap(list[at + Postings.SIGNATURE], signature);
     }
 
     private void open(KeySet keys) {
@@ -100,10 +162,12 @@ public final class Candidates<T> {
     }
 
     private void open(long key) {
-        long[] list = key == Kind.NO_KEY ? Postings.NONE : index.postings(key);
+        fingerprints.mark(key);
+        long[] list = takesCandidates && key != Kind.NO_KEY ? index.postings(key) : Postings.NONE;
         if (list.length > 0 && list[0] >= lowestRank) {
             heads.enqueue(Postings.price(list[0]) | lists.size());
             lists.add(list);
+            listKeys.add(key);
             positions.add(0);
         }
     }
@@ -128,8 +192,7 @@ public final class Candidates<T> {
         long[] list = lists.get(listNumber);
         for (int at = positions.getInt(listNumber); at < list.length && list[at] >= lowestRank; at += Postings.WORDS) {
             long rank = list[at];
-            if ((fundedSlots == null || isFunded(fundedSlots, Postings.slot(rank)))
-                    && Signature.overlap(list[at + 1], signature)) {
+            if (isFunded(fundedSlots, Postings.slot(rank)) && mayMatch(list, at)) {
                 if (Postings.price(rank) != price) {
                     positions.set(listNumber, at);
                     heads.enqueue(Postings.price(rank) | listNumber);

@@ -1,6 +1,8 @@
 package org.tamberlane.auction.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.tamberlane.auction.response.AdText;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
@@ -15,15 +17,23 @@ public final class IndexedCampaign<T> {
 
     public final T attachment;
     public final CampaignRules rules;
+
+    /** The keys that it is filed under: those of its list that is likely to be narrowest. */
+    final long[] anchors;
+
     final long rank;
     final long signature;
+    final long fingerprints;
     private final AdText[] texts;
 
     IndexedCampaign(int slot, T attachment, Offer offer) {
         this.attachment = attachment;
         rules = new CampaignRules(offer);
+        List<long[]> required = requiredKeys(rules);
+        anchors = required.isEmpty() ? ONLY_EVERYTHING : required.getFirst();
         rank = Postings.rank(rules.cpmNanos, slot);
         signature = Signature.of(offer, rules.audience);
+        fingerprints = Fingerprints.of(required.subList(Math.min(1, required.size()), required.size()));
         texts = new AdText[offer.creatives().size()];
         Arrays.setAll(texts, i -> new AdText(offer.id(), offer.creatives().get(i)));
     }
@@ -32,23 +42,19 @@ public final class IndexedCampaign<T> {
         return texts[creativeIndex];
     }
 
-    /** The keys that it is filed under: those of its list that is likely to be narrowest. An imp must have one of them. */
-    long[] anchors() {
+    /** The lists from each of which an imp must have a key, the likely narrowest first. */
+    private static List<long[]> requiredKeys(CampaignRules rules) {
         Audience audience = rules.audience;
-        for (long[] keys : new long[][] {
-            rules.deals,
-            audience.properties,
-            audience.segments,
-            audience.cities,
-            audience.regions,
-            audience.categories,
-            audience.countries,
-            audience.operatingSystems
-        }) {
-            if (keys.length > 0) {
-                return keys;
-            }
-        }
-        return ONLY_EVERYTHING;
+        List<long[]> lists = new ArrayList<>(List.of(
+                rules.deals,
+                audience.properties,
+                audience.segments,
+                audience.cities,
+                audience.regions,
+                audience.categories,
+                audience.countries,
+                audience.operatingSystems));
+        lists.removeIf(keys -> keys.length == 0);
+        return lists;
     }
 }

@@ -6,13 +6,15 @@ import java.util.BitSet;
 import org.tamberlane.campaign.Money;
 
 /**
- * The layout of a posting list: the campaigns filed under one key, dearest first, in a {@code long[]} of two words
- * each. The first word is a <em>rank</em>, with the price in its high bits and the slot in its low ones, and the second
- * is the {@link Signature}.
+ * The layout of a posting list: the campaigns filed under one key, dearest first, in a {@code long[]} of three words
+ * each. They are a <em>rank</em>, with the price in its high bits and the slot in its low ones, the {@link Signature} and
+ * the {@link Fingerprints}.
  */
 final class Postings {
     static final long[] NONE = {};
-    static final int WORDS = 2;
+    static final int WORDS = 3;
+    static final int SIGNATURE = 1;
+    static final int FINGERPRINTS = 2;
     static final int MAX_SLOT = (1 << 24) - 1;
 
     private static final int SLOT_BITS = 24;
