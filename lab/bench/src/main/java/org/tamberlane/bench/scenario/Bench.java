@@ -3,6 +3,7 @@ package org.tamberlane.bench.scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
 import org.tamberlane.exchange.play.Phase;
@@ -20,6 +21,13 @@ public record Bench(Rig rig, WorkloadSpec workload, BenchOptions options, Consol
 
     List<Target> targets() {
         return Target.of(rig.cluster().file());
+    }
+
+    /** Requests go to the first bidder alone; the others still take notices. */
+    List<Target> oneBidder() {
+        var targets = new ArrayList<>(targets());
+        targets.subList(1, targets.size()).replaceAll(other -> new Target(other.bidder(), other.address(), Map.of()));
+        return targets;
     }
 
     Plan plan(List<Target> targets, List<Phase> phases) {

@@ -20,6 +20,14 @@ public final class BenchOptions {
 
     static {
         SCENARIOS.put("steady", new Steady());
+        SCENARIOS.put("capacity", new LatencyCurve());
+        SCENARIOS.put("latency", new Latency());
+        SCENARIOS.put("step", new LoadStep());
+        SCENARIOS.put("overload", new Overload());
+        SCENARIOS.put("leader-kill", new LeaderKill());
+        SCENARIOS.put("wins", new WinStorm());
+        SCENARIOS.put("fresh-bidder", new FreshBidder());
+        SCENARIOS.put("admin", new AdminTimings());
     }
 
     @Option(
@@ -36,8 +44,20 @@ public final class BenchOptions {
             names = "--rate",
             paramLabel = "N",
             description = "Requests a second. Default: 3,125 for each core, at most 100,000.")
+    private @Nullable Double rate;
+
+    @Option(
+            names = "--capacity",
+            paramLabel = "N",
+            description = "One bidder's, in requests a second. Default: search for it.")
     @Nullable
-    Double rate;
+    Double capacity;
+
+    @Option(
+            names = "--share",
+            paramLabel = "SHARE",
+            description = "Of capacity, in the latency scenario. Default: ${DEFAULT-VALUE}")
+    double share = 0.7;
 
     @Option(
             names = "--duration",
@@ -79,8 +99,11 @@ public final class BenchOptions {
 
     /** Checks the options too, so that a mistake shows before a cluster is started. */
     public Scenario scenario() {
-        if (duration.toSeconds() < 1 || connections < 1 || (rate != null && !(rate >= 1))) {
-            throw new UserError("--duration must be at least 1s, and --rate and --connections at least 1");
+        if (duration.toSeconds() < 1
+                || connections < 1
+                || !(rate() >= 1 && share > 0 && (capacity == null || capacity >= 1))) {
+            throw new UserError(
+                    "--duration must be at least 1s, and --rate, --capacity, --share and --connections above 0");
         }
         Scenario named = SCENARIOS.get(scenario);
         if (named == null) {
@@ -106,9 +129,11 @@ public final class BenchOptions {
     }
 
     double rate() {
-        return rate != null
-                ? rate
-                : Math.min(100_000, 3_125 * Runtime.getRuntime().availableProcessors());
+        return rateOr(Math.min(100_000, 3_125 * Runtime.getRuntime().availableProcessors()));
+    }
+
+    double rateOr(double otherwise) {
+        return rate != null ? rate : otherwise;
     }
 
     int seconds() {

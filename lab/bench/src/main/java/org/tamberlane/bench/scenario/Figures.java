@@ -15,6 +15,15 @@ import org.tamberlane.exchange.summary.Tally;
 final class Figures {
     private Figures() {}
 
+    static void printCapacity(double capacity, Bench bench) {
+        bench.console()
+                .figure(
+                        "Capacity",
+                        "%,.0f requests a second, on one bidder with %d threads",
+                        capacity,
+                        bench.options().cluster().bidderThreads());
+    }
+
     static void printLoad(Trial trial, int from, int to, Console console) {
         Tally tally = trial.series().between(from, to);
         int seconds = to - from;

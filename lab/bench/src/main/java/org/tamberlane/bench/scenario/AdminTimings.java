@@ -1,0 +1,59 @@
+package org.tamberlane.bench.scenario;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import org.tamberlane.bench.rig.Console;
+import org.tamberlane.bench.rig.Trial;
+import org.tamberlane.exchange.play.Plan;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+
+/** Times the import and the export of all campaigns, and the export of the wins of a run in which every bid wins. */
+final class AdminTimings implements Scenario {
+    private record Download(long rows, double seconds) {}
+
+    @Override
+    public WorkloadSpec adapt(WorkloadSpec workload) {
+        return workload.with("win_share", 1);
+    }
+
+    @Override
+    public Findings run(Bench bench) throws IOException, InterruptedException {
+        Console console = bench.console();
+        int end = Bench.WARM_UP_SECONDS + bench.options().seconds();
+        console.step("Playing the exchanges, to have wins to export");
+        Plan plan = bench.plan(
+                bench.targets(),
+                Bench.warmedUp(
+                        Bench.phase(bench.options().rate() / 2, bench.options().seconds())));
+        Trial trial = bench.rig().play(plan, Trial.Script.NONE);
+        Download campaigns = download(bench, "/v1/campaigns");
+        Download wins = download(bench, "/v1/wins");
+        return Findings.of(trial, Bench.WARM_UP_SECONDS, end, _ -> {
+            double importSeconds = bench.importing().toMillis() / 1000.0;
+            double winRate = wins.rows() / wins.seconds();
+            console.check(
+                    "Import",
+                    importSeconds <= 5,
+                    "%,d campaigns in %.1f s, on a cluster just started (at most 5)",
+                    campaigns.rows(),
+                    importSeconds);
+            console.check("Export", campaigns.seconds() <= 2, "%.1f s (at most 2)", campaigns.seconds());
+            console.check(
+                    "Wins export",
+                    winRate >= 500_000,
+                    "%,d rows at %,.0f a second (at least 500,000)",
+                    wins.rows(),
+                    winRate);
+        });
+    }
+
+    private static Download download(Bench bench, String path) throws IOException {
+        long startNanos = System.nanoTime();
+        try (var lines = new BufferedReader(
+                new InputStreamReader(bench.rig().admin().get(path), StandardCharsets.UTF_8), 1 << 16)) {
+            return new Download(lines.lines().count(), (System.nanoTime() - startNanos) / 1e9);
+        }
+    }
+}
