@@ -28,6 +28,7 @@
     <module>lab/exchange</module>
     <module>lab/audit</module>
     <module>lab/bench</module>
+    <module>lab/microbench</module>
     <module>lab/simulator</module>
     <module>cli</module>
     <module>lab/system-tests</module>

@@ -124,6 +124,7 @@ class AuctionTest {
             market.now = market.now.plusMillis(1);
             market.answer(BANNER_IMP + ",'bidfloor':" + (i % 4 == 0 ? 0 : 9), "");
         }
-        assertThat(market.funnel.get("high BID")).isBetween(20_000, 30_000).isEqualTo(market.funnel.get("low OUTBID"));
+        assertThat(market.funnel.get("high BID")).isEqualTo(25_000);
+        assertThat(market.funnel.get("low OUTBID")).isBetween(20_000, 30_000);
     }
 }

@@ -45,6 +45,12 @@ public final class RequestFuzzer {
         return answer;
     }
 
+    /** The response of a new auctioneer with the target's campaigns. */
+    static String response(byte[] body) {
+        Market fresh = MARKET.withFreshAuctioneer();
+        return fresh.answer(body) + fresh.auctioneer.response();
+    }
+
     private static void checkResponse(byte[] body, JsonNode response) {
         JsonNode bids = response.at("/seatbid/0/bid");
         require(bids.size() == MARKET.reservedNanos.size(), "bids and reservations differ in number");

@@ -80,6 +80,11 @@ public final class Candidates<T> {
         Place place = context.place();
         open(context.properties);
         open(context.segments);
+        for (int p = 0; p < context.properties.size(); p++) {
+            for (int s = 0; s < context.segments.size(); s++) {
+                open(IndexedCampaign.pair(context.properties.get(p), context.segments.get(s)));
+            }
+        }
         open(place.city);
         open(place.regions);
         open(context.categories);

@@ -15,6 +15,9 @@ public final class IndexedCampaign<T> {
 
     private static final long[] ONLY_EVERYTHING = {EVERYTHING};
 
+    /** A campaign with more combinations of property and segment than this is filed under its properties alone. */
+    private static final int MAX_PAIRS = 64;
+
     public final T attachment;
     public final CampaignRules rules;
 
@@ -30,12 +33,17 @@ public final class IndexedCampaign<T> {
         this.attachment = attachment;
         rules = new CampaignRules(offer);
         List<long[]> required = requiredKeys(rules);
-        anchors = required.isEmpty() ? ONLY_EVERYTHING : required.getFirst();
+        anchors = required.isEmpty() ? ONLY_EVERYTHING : required.removeFirst();
         rank = Postings.rank(rules.cpmNanos, slot);
         signature = Signature.of(offer, rules.audience);
-        fingerprints = Fingerprints.of(required.subList(Math.min(1, required.size()), required.size()));
+        fingerprints = Fingerprints.of(required);
         texts = new AdText[offer.creatives().size()];
         Arrays.setAll(texts, i -> new AdText(offer.id(), offer.creatives().get(i)));
+    }
+
+    /** The key of a segment seen on a property. */
+    static long pair(long property, long segment) {
+        return property * 31 + segment;
     }
 
     public AdText text(int creativeIndex) {
@@ -54,7 +62,19 @@ public final class IndexedCampaign<T> {
                 audience.categories,
                 audience.countries,
                 audience.operatingSystems));
+        long pairCount = (long) audience.properties.length * audience.segments.length;
+        if (rules.deals.length == 0 && pairCount > 0 && pairCount <= MAX_PAIRS) {
+            lists.set(lists.indexOf(audience.properties), pairs(audience.properties, audience.segments));
+            lists.remove(audience.segments);
+        }
         lists.removeIf(keys -> keys.length == 0);
         return lists;
+    }
+
+    private static long[] pairs(long[] properties, long[] segments) {
+        long[] pairs = new long[properties.length * segments.length];
+        Arrays.setAll(pairs, i -> pair(properties[i / segments.length], segments[i % segments.length]));
+        Arrays.sort(pairs);
+        return pairs;
     }
 }

@@ -28,6 +28,8 @@ public final class Context {
     final Privacy privacy = new Privacy();
     private final Place devicePlace = new Place();
     private final Place homePlace = new Place();
+    private long siteDomain;
+    private long appBundle;
 
     /** The device's place, or the user's if that alone names a country. */
     public Place place() {
@@ -38,6 +40,8 @@ public final class Context {
 
     void clear() {
         properties.clear();
+        siteDomain = Kind.NO_KEY;
+        appBundle = Kind.NO_KEY;
         blockableProperties.clear();
         categories.clear();
         segments.clear();
@@ -60,6 +64,8 @@ public final class Context {
     }
 
     void finish() {
+        properties.add(siteDomain);
+        properties.add(appBundle);
         if (!privacy.allowsSegments()) {
             segments.clear();
         }
@@ -73,12 +79,12 @@ public final class Context {
                     Text domain = in.text();
                     Kind.PROPERTY.addWithParents(domain, blockableProperties);
                     if (field == Field.DOMAIN && !isApp) {
-                        properties.add(Kind.PROPERTY.key(domain));
+                        siteDomain = Kind.PROPERTY.key(domain);
                     }
                 }
                 case BUNDLE -> {
                     long bundle = Kind.PROPERTY.key(in.text());
-                    properties.add(isApp ? bundle : Kind.NO_KEY);
+                    appBundle = isApp ? bundle : appBundle;
                     blockableProperties.add(bundle);
                 }
                 case CAT, SECTIONCAT, PAGECAT -> readCategories(in);

@@ -1,0 +1,184 @@
+package org.tamberlane.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.auction.ReferenceMatcher.Facts;
+import org.tamberlane.campaign.Offer;
+
+/** Through random edits and requests, the index offers the reference's matches: all, each once, and dearest first. */
+class IndexPropertyTest {
+    private static final List<String> COUNTRIES = List.of("USA", "CAN", "FRA", "JPN");
+    private static final List<String> REGIONS = List.of("CA", "ca", "ON", "13");
+    private static final List<String> CITIES = List.of("Paris", "PARIS", "Zürich", "ZÜRICH", "Osaka");
+    private static final List<String> SYSTEMS = List.of("iOS", "ios", "Android");
+    private static final List<String> CATEGORIES = List.of("IAB1", "IAB1-2", "IAB12", "IAB12-1", "IAB2");
+    private static final List<String> DEALS = List.of("d1", "d2", "D2");
+    private static final List<String> SIZES = List.of("300x250", "728x90", "320x50", "250x300");
+    private static final List<String> SEGMENTS =
+            IntStream.range(0, 16).mapToObj(i -> "s" + i).toList();
+    private static final List<String> SITES = IntStream.range(0, 9)
+            .mapToObj(i -> i + ".example")
+            .flatMap(site -> Stream.of(site, "WWW." + site.toUpperCase(Locale.ROOT), "m." + site))
+            .toList();
+
+    private Random random = new Random(0);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void theIndexAgreesWithTheReference(long seed) {
+        random = new Random(seed);
+        Market market = new Market();
+        Map<String, Offer> offers = new HashMap<>();
+        Set<String> unfunded = new HashSet<>();
+        int matchesSeen = 0;
+        for (int round = 0; round < 12; round++) {
+            edit(market, offers, unfunded, round == 0 ? 600 : 1 + random.nextInt(60));
+            for (int i = 0; i < 60; i++) {
+                Facts facts = facts();
+                List<String> expected = offers.values().stream()
+                        .filter(offer -> !unfunded.contains(offer.id()) && ReferenceMatcher.matches(offer, facts))
+                        .map(Offer::id)
+                        .toList();
+                market.now = facts.time();
+                market.asked.clear();
+                market.answer(facts.json());
+                assertThat(market.asked).as(facts.json()).containsExactlyInAnyOrderElementsOf(expected);
+                assertThat(market.asked)
+                        .map(id -> offers.get(id).bidCpm())
+                        .isSortedAccordingTo(Comparator.reverseOrder());
+                matchesSeen += expected.size();
+            }
+        }
+        assertThat(matchesSeen).isGreaterThan(3000);
+    }
+
+    @Test
+    void theSampledFunnelIsUnbiasedOnLongLists() {
+        Market market = new Market()
+                .put(IntStream.range(0, 1000)
+                        .mapToObj(i -> Market.offer("c" + i, "1", "'targeting':{'segments':['a','b']}", Market.BANNER))
+                        .toList());
+        for (int i = 0; i < 200; i++) {
+            market.now = market.now.plusSeconds(1);
+            market.answer(Market.BANNER_IMP, "'user':{'data':[{'segment':[{'id':'a'},{'id':'b'}]}]}");
+        }
+        assertThat(market.funnel.values().stream().mapToInt(count -> count).sum())
+                .isBetween(196_000, 204_000);
+    }
+
+    /** Every campaign refuses to reserve, so that the auction has to ask them all. */
+    private void edit(Market market, Map<String, Offer> offers, Set<String> unfunded, int count) {
+        List<Offer> batch = Stream.generate(this::offer).limit(count).toList();
+        market.put(batch);
+        for (Offer offer : batch) {
+            offers.put(offer.id(), offer);
+            market.refusing.add(offer.id());
+            boolean funded = random.nextInt(5) > 0;
+            market.fund(offer.id(), funded);
+            unfunded.remove(offer.id());
+            if (!funded) {
+                unfunded.add(offer.id());
+            }
+        }
+        String removed = batch.getFirst().id();
+        market.remove(removed);
+        offers.remove(removed);
+        assertThat(market.index.size()).isEqualTo(offers.size());
+    }
+
+    private Offer offer() {
+        List<String> lists = new ArrayList<>();
+        maybe(lists, 30, "properties", some(SITES, 20));
+        maybe(lists, 40, "segments", some(SEGMENTS, random.nextBoolean() ? 3 : 12));
+        maybe(lists, 25, "countries", some(COUNTRIES.subList(0, 3), 2));
+        maybe(lists, 10, "blocked_countries", List.of(COUNTRIES.getLast()));
+        maybe(lists, 10, "regions", some(REGIONS, 2));
+        maybe(lists, 10, "cities", some(CITIES, 2));
+        maybe(lists, 10, "device_types", some(List.of("computer", "tv", "phone"), 2));
+        maybe(lists, 10, "operating_systems", some(SYSTEMS, 2));
+        maybe(lists, 10, "blocked_properties", some(SITES, 12));
+        maybe(lists, 15, "categories", some(CATEGORIES, 2));
+        maybe(lists, 10, "blocked_categories", some(CATEGORIES, 2));
+        maybe(lists, 10, "blocked_segments", some(SEGMENTS, 3));
+        maybe(lists, 10, "exchanges", some(List.of("default", "other"), 1));
+        maybe(lists, 15, "deals", some(DEALS, 2));
+        if (random.nextInt(10) == 0) {
+            lists.add("'hours_of_week':"
+                    + random.ints(100, 0, 168).distinct().boxed().toList());
+        }
+        String zone = one(List.of("UTC", "Asia/Kathmandu", "America/Los_Angeles"));
+        return Market.offer(
+                "c" + random.nextInt(700),
+                price().toPlainString(),
+                "'time_zone':'" + zone + "','targeting':{" + String.join(",", lists) + "}",
+                random.nextInt(5) == 0
+                        ? Market.VIDEO
+                        : "'type':'banner','markup':'m','sizes':" + quoted(some(SIZES, 3)));
+    }
+
+    private Facts facts() {
+        return new Facts(
+                oneOrNone(COUNTRIES),
+                oneOrNone(REGIONS),
+                oneOrNone(CITIES),
+                random.nextInt(10),
+                oneOrNone(SYSTEMS),
+                oneOrNone(SITES),
+                some(CATEGORIES, 2),
+                Stream.generate(() -> one(SEGMENTS))
+                        .limit(random.nextInt(10) == 0 ? 50 : random.nextInt(6))
+                        .toList(),
+                random.nextInt(8) == 0,
+                random.nextBoolean() ? some(DEALS, 2) : List.of(),
+                random.nextInt(8) == 0,
+                random.nextInt(5) == 0 ? List.of() : some(SIZES, 2),
+                random.nextBoolean() ? BigDecimal.ZERO : price(),
+                Instant.parse("2027-01-01T00:00:00Z").plusSeconds(random.nextInt(365 * 86_400)));
+    }
+
+    private BigDecimal price() {
+        return BigDecimal.valueOf(1 + random.nextInt(30), 1).add(BigDecimal.valueOf(random.nextInt(2), 6));
+    }
+
+    private void maybe(List<String> lists, int percent, String name, List<String> values) {
+        if (random.nextInt(100) < percent) {
+            lists.add("'" + name + "':" + quoted(values));
+        }
+    }
+
+    private static String quoted(List<String> values) {
+        return values.stream().collect(Collectors.joining("','", "['", "']"));
+    }
+
+    private List<String> some(List<String> values, int most) {
+        return Stream.generate(() -> one(values))
+                .limit(1 + random.nextInt(most))
+                .distinct()
+                .toList();
+    }
+
+    private String oneOrNone(List<String> values) {
+        return random.nextInt(8) == 0 ? "" : one(values);
+    }
+
+    private String one(List<String> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

@@ -1,0 +1,120 @@
+package org.tamberlane.auction.notice;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PriceFormatTest {
+    private static final PriceFormat GOOGLE =
+            new PriceFormat("%%WINNING_PRICE%%", PriceUnit.IMPRESSION_MICROS, PriceFuzzer.GOOGLE_EXAMPLE_KEYS);
+
+    @ParameterizedTest
+    @CsvSource({
+        "2.5, CPM, 2500000000",
+        "2, CPM, 2000000000",
+        ".5, CPM, 500000000",
+        "0, CPM, 0",
+        "2%2E50, CPM, 2500000000",
+        "%202.5, CPM, 2500000000",
+        "1.0E-4, CPM, 100000",
+        "1e+1, CPM, 10000000000",
+        "2.4999999999999996, CPM, 2500000000",
+        "2500000, CPM_MICROS, 2500000000",
+        "0.0025, IMPRESSION, 2500000000",
+        "2500, IMPRESSION_MICROS, 2500000000"
+    })
+    void numbers(String text, PriceUnit unit, long cpmNanos) {
+        assertThat(new PriceFormat("${P}", unit, null).read(text)).isEqualTo(new NoticePrice.Cleared(cpmNanos));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        ", EMPTY",
+        "'', EMPTY",
+        "${AUCTION_PRICE}, UNEXPANDED",
+        "%24%7BAUCTION_PRICE%7D, UNEXPANDED",
+        "${AUCTION_PRICE:B64}, UNEXPANDED",
+        "-1, UNREADABLE",
+        "'2,50', UNREADABLE",
+        "NaN, UNREADABLE",
+        "%zz, UNREADABLE",
+        "1e99, UNREADABLE",
+        "1e999999999, UNREADABLE",
+        "1000000.000000001, UNREADABLE",
+        "٢, UNREADABLE"
+    })
+    void unknownPrices(String text, NoticePrice.Unknown expected) {
+        assertThat(PriceFormat.STANDARD.read(text)).isEqualTo(expected);
+    }
+
+    @Test
+    void auditIsNoPriceEvenWherePricesAreEncrypted() {
+        assertThat(List.of(PriceFormat.STANDARD.read("AUDIT"), GOOGLE.read("audit")))
+                .containsOnly(new NoticePrice.Audit());
+    }
+
+    /** The examples in Google's guide to decrypting prices, in micros per impression. */
+    @ParameterizedTest
+    @CsvSource({
+        "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw, 100",
+        "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCAWJRxOgA, 1900",
+        "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemC32prpWWw, 2700"
+    })
+    void googlesPublishedVectors(String message, long micros) {
+        for (String padding : List.of("", "==", "%3D%3D", "..")) {
+            assertThat(GOOGLE.read(message + padding)).isEqualTo(new NoticePrice.Cleared(micros * 1_000_000));
+        }
+        for (int i = 0; i < message.length() - 1; i++) {
+            String altered =
+                    message.substring(0, i) + (message.charAt(i) == 'x' ? 'y' : 'x') + message.substring(i + 1);
+            assertThat(GOOGLE.read(altered)).isEqualTo(NoticePrice.Unknown.UNREADABLE);
+        }
+    }
+
+    @Test
+    void anEncryptingExchangeCannotBeToldAPlainPrice() {
+        assertThat(GOOGLE.read("0.01")).isEqualTo(NoticePrice.Unknown.UNREADABLE);
+        assertThat(GOOGLE.read("%%WINNING_PRICE%%")).isEqualTo(NoticePrice.Unknown.UNEXPANDED);
+    }
+
+    @Test
+    void badSettingsAreRefusedWithoutShowingKeys() {
+        assertThatThrownBy(() -> new PriceCipher("secret!", "AAAA"))
+                .hasMessage("the price encryption key is not base64");
+        assertThatThrownBy(() -> new PriceFormat("\"}", PriceUnit.CPM, null)).hasMessageContaining("price macro");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "102, true",
+        "2, true",
+        "0, false",
+        "00, false",
+        "'', false",
+        "${AUCTION_LOSS}, false",
+        "AUDIT, false",
+        "-1, false"
+    })
+    void onlyANonzeroCodeIsALoss(String code, boolean lost) {
+        assertThat(LossReason.meansLost(code)).isEqualTo(lost);
+    }
+
+    @Test
+    void theFuzzTargetsChecksHoldOnSeededText() {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] alphabet = "0011259..eE+-%${} ".getBytes(UTF_8);
+        for (int i = 0; i < 20_000; i++) {
+            byte[] input = new byte[random.nextInt(8)];
+            for (int at = 0; at < input.length; at++) {
+                input[at] = alphabet[random.nextInt(alphabet.length)];
+            }
+            PriceFuzzer.fuzzerTestOneInput(input);
+        }
+    }
+}
