@@ -118,6 +118,17 @@ class AccessTest extends ApiTest {
                 .isEqualTo("region");
     }
 
+    @Test
+    void twoStopsAtOnceBothHold() {
+        MemoryShard shard = api.shards.getFirst();
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            turn("{\"enabled\": false, \"exchange\": \"two\"}");
+        };
+        assertThat(turn("{\"enabled\": false, \"exchange\": \"one\"}").get("stopped_exchanges"))
+                .hasSize(2);
+    }
+
     private JsonNode turn(String body) {
         return api.call("PUT", "/v1/bidding", body).expect(200).json();
     }

@@ -111,6 +111,15 @@ class CsvTest {
     }
 
     @Test
+    void noBreakSpacesDoNotDefeatABlockList() throws IOException {
+        assertThat(apply("id,blocked_properties\na,bad.example\u00a0")
+                        .offer()
+                        .targeting()
+                        .blockedProperties())
+                .containsExactly("bad.example");
+    }
+
+    @Test
     void anotherEncodingIsRefusedByName() {
         var latin = new ByteArrayInputStream("id,advertiser\na,Café".getBytes(ISO_8859_1));
         assertThatExceptionOfType(UnreadableFileException.class)

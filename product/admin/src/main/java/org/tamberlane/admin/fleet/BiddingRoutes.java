@@ -6,14 +6,13 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.Command.Switch.Scope;
 import org.tamberlane.campaign.json.Fields;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
@@ -27,11 +26,6 @@ import org.tamberlane.node.config.RegionConfig;
 public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
     private static final Logger LOG = LoggerFactory.getLogger(BiddingRoutes.class);
 
-    private record Turn(
-            boolean enabled,
-            @Nullable String region,
-            @Nullable String exchange) {}
-
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/bidding", this::send),
@@ -39,27 +33,13 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
     }
 
     private void turn(Call call) throws IOException {
-        Turn turn = new Value(call.json(), "").object(this::read);
-        shards.onEach(shard -> {
-            shard.catchUp();
-            Stops stops = shard.read(books -> books.reports().stops());
-            return shard.submit(new Command.SetStops(new Stops(
-                    (turn.region() == null && turn.exchange() == null) ? !turn.enabled() : stops.everything(),
-                    turned(stops.regions(), turn.region(), turn.enabled()),
-                    turned(stops.exchanges(), turn.exchange(), turn.enabled()))));
-        });
+        Switch turn = new Value(call.json(), "").object(this::read);
+        shards.onEach(shard -> shard.submit(turn));
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
         send(call);
     }
 
-    private static List<String> turned(List<String> stopped, @Nullable String name, boolean enabled) {
-        return Stream.concat(stopped.stream(), Stream.ofNullable(name))
-                .filter(each -> !enabled || !each.equals(name))
-                .distinct()
-                .toList();
-    }
-
-    private Turn read(Fields fields) {
+    private Switch read(Fields fields) {
         List<String> regions =
                 fleet.get().regions().stream().map(RegionConfig::name).toList();
         List<String> exchanges =
@@ -70,7 +50,12 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
         if (region != null && exchange != null) {
             throw fields.invalid("exchange", "cannot go with region; each has a switch of its own");
         }
-        return new Turn(enabled, region, exchange);
+        if (region != null) {
+            return new Switch(Scope.REGION, region, !enabled);
+        }
+        return exchange != null
+                ? new Switch(Scope.EXCHANGE, exchange, !enabled)
+                : new Switch(Scope.EVERYTHING, "", !enabled);
     }
 
     /** A name that has left the configuration can still be started. */

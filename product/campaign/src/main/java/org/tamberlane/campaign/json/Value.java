@@ -61,7 +61,12 @@ public record Value(JsonNode node, String path) {
 
     /** A short name on one line, without the spaces around it. */
     public String line() {
-        String text = Normalizer.normalize(text(MAX_LINE_LENGTH).strip(), Normalizer.Form.NFC);
+        // Text copied from a web page brings no-break spaces, which would keep it from ever matching.
+        String text = Normalizer.normalize(
+                text(MAX_LINE_LENGTH).replace('\u00a0', ' ').strip(), Normalizer.Form.NFC);
+        if (text.isEmpty()) {
+            throw invalid("must not be empty");
+        }
         for (int i = 0; i < text.length(); i++) {
             if (Character.isISOControl(text.charAt(i))) {
                 throw invalid("must not hold a line break or another control character");
@@ -131,7 +136,7 @@ public record Value(JsonNode node, String path) {
         try {
             OffsetDateTime time = node instanceof POJONode cell && cell.getPojo() instanceof LocalDateTime local
                     ? local.atZone(zone).toOffsetDateTime()
-                    : OffsetDateTime.parse(node.asText());
+                    : OffsetDateTime.parse(node.asText().replace(' ', 'T'));
             if (time.toEpochSecond() >= 0 && time.toInstant().isBefore(YEAR_10000)) {
                 return time.toInstant().truncatedTo(ChronoUnit.MILLIS);
             }
