@@ -39,6 +39,7 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
 @Fork(value = 1, jvmArgs = "-Xmx4g")
+@SuppressWarnings("this-escape") // JMH subclasses it, and the auctioneer only stores its buyer
 public class AuctionBenchmark implements Buyer<String> {
     private static final long SEED = 7;
     private static final int REQUESTS = 1 << 16;
