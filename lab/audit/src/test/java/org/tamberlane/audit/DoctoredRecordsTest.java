@@ -202,6 +202,11 @@ class DoctoredRecordsTest {
                     s.budget = 1000 * BUDGET;
                     lateWin(s, 204, 0);
                 }),
+                story("a late notice at the end of a total budget", WRITE_OFFS_JUSTIFIED, HELD, s -> {
+                    s.budget = 1000 * BUDGET;
+                    s.campaignFields = "\"total_budget\": \"0.004\",";
+                    lateWin(s, 204, 0);
+                }),
                 story("a win after a loss", WRITE_OFFS_JUSTIFIED, HELD, s -> {
                     Bid bid = s.wonBid(1);
                     s.notice(LOSS, bid, 0, 2, 204);
@@ -232,8 +237,12 @@ class DoctoredRecordsTest {
                     cutThenBid(s, 3, 4);
                 }),
                 story("a pause that is ignored", CUTS_TAKE_HOLD, VIOLATED, s -> {
-                    s.pause(5);
+                    s.pause(false, 5, 5.2);
                     s.lostBid(8, 8.006);
+                }),
+                story("a bulk edit is timed from its acknowledgement", CUTS_TAKE_HOLD, HELD, s -> {
+                    s.pause(true, 5, 7);
+                    s.bid(8);
                 }),
                 story("a cut that does not bind", CUTS_TAKE_HOLD, NOT_EXERCISED, s -> {
                     s.setBudget(BUDGET - PRICE, 1, 1.3);

@@ -122,11 +122,11 @@ final class Story implements Ledger {
     }
 
     void setBudget(long newBudget, double sent, double acknowledged) {
-        witnessed.add(new Edit("c", newBudget, null, nanos(sent), nanos(sent), nanos(acknowledged)));
+        witnessed.add(new Edit("c", newBudget, null, false, nanos(sent), nanos(sent), nanos(acknowledged)));
     }
 
-    void pause(double sent) {
-        witnessed.add(new Edit("c", null, false, nanos(sent), nanos(sent), nanos(sent + 0.2)));
+    void pause(boolean bulk, double sent, double acknowledged) {
+        witnessed.add(new Edit("c", null, false, bulk, nanos(sent), nanos(sent), nanos(acknowledged)));
     }
 
     void fault(Fault.Kind kind, Fault.Scope scope, double from, double to) {

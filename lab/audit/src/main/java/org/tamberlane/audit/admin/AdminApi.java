@@ -16,6 +16,7 @@ import org.tamberlane.exchange.campaigns.AdminClient;
 /** The admin calls that an audit makes. */
 public record AdminApi(AdminClient client) implements Ledger {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration BULK_TIMEOUT = Duration.ofMinutes(1);
 
     /** Tries one address only, so that the caller knows when the attempt that succeeded was sent. */
     public void patch(String campaign, String mergePatch) throws IOException {
@@ -23,6 +24,14 @@ public record AdminApi(AdminClient client) implements Ledger {
                 .header("Content-Type", "application/merge-patch+json")
                 .method("PATCH", HttpRequest.BodyPublishers.ofString(mergePatch));
         client.send(request.timeout(CALL_TIMEOUT), "/v1/campaigns/" + campaign).close();
+    }
+
+    /** Tries one address only. */
+    public void patchAll(String jsonLines) throws IOException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .header("Content-Type", "application/x-ndjson")
+                .method("PATCH", HttpRequest.BodyPublishers.ofString(jsonLines));
+        client.send(request.timeout(BULK_TIMEOUT), "/v1/campaigns").close();
     }
 
     /** Tries one address only. */

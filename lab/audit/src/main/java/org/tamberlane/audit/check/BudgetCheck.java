@@ -26,6 +26,7 @@ final class BudgetCheck {
     private int cutsFromAcknowledgement;
     private long worstFromArrival;
     private long worstFromAcknowledgement;
+    private long worstFromFirstAttempt;
 
     /** No bid without money behind it, by the exchange's books. */
     void checkBids(Account account, BudgetHistory history, long chargedBeforeRun) {
@@ -72,8 +73,9 @@ final class BudgetCheck {
                 ? "no cut timed from its arrival"
                 : "worst " + Times.span(worstFromArrival) + " of " + cutsFromArrival + " from the edit's arrival";
         if (cutsFromAcknowledgement > 0) {
-            cuts += "; with no leader, worst " + Times.span(worstFromAcknowledgement) + " of " + cutsFromAcknowledgement
-                    + " from its acknowledgement";
+            cuts += "; bulk or with no leader, worst " + Times.span(worstFromAcknowledgement) + " of "
+                    + cutsFromAcknowledgement + " from its acknowledgement and " + Times.span(worstFromFirstAttempt)
+                    + " from its first attempt";
         }
         return List.of(
                 Finding.of(
@@ -96,7 +98,8 @@ final class BudgetCheck {
             return;
         }
         long took = Math.max(0, lastBeyond - setting.clockStart());
-        if (setting.leaderless()) {
+        if (setting.timedFromAcknowledgement()) {
+            worstFromFirstAttempt = Math.max(worstFromFirstAttempt, lastBeyond - setting.from());
             cutsFromAcknowledgement++;
             worstFromAcknowledgement = Math.max(worstFromAcknowledgement, took);
         } else {

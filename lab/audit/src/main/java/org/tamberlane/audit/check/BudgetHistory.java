@@ -19,7 +19,7 @@ final class BudgetHistory {
 
     /**
      * What an edit set up. It may be in force from {@code from}, and must be 2 s after {@code clockStart}: the edit's
-     * arrival or, if the shard had no leader, its acknowledgement.
+     * arrival or, if it was a bulk edit or the shard had no leader, its acknowledgement.
      */
     record Setting(
             long budget,
@@ -28,7 +28,7 @@ final class BudgetHistory {
             long from,
             long clockStart,
             long acknowledged,
-            boolean leaderless) {
+            boolean timedFromAcknowledgement) {
         long allowance() {
             return active ? Math.min(budget, totalBudget) : 0;
         }
@@ -50,15 +50,16 @@ final class BudgetHistory {
                 false));
         for (Edit edit : edits) {
             Setting before = settings.getLast();
-            boolean leaderless = edit.acknowledged() == NEVER || foundNoLeader(edit, faults);
+            boolean timedFromAcknowledgement =
+                    edit.bulk() || edit.acknowledged() == NEVER || foundNoLeader(edit, faults);
             settings.add(new Setting(
                     edit.budget() == null ? before.budget() : edit.budget(),
                     account.totalBudget,
                     edit.active() == null ? before.active() : edit.active(),
                     edit.firstSent(),
-                    leaderless ? edit.acknowledged() : edit.sent(),
+                    timedFromAcknowledgement ? edit.acknowledged() : edit.sent(),
                     edit.acknowledged(),
-                    leaderless));
+                    timedFromAcknowledgement));
         }
     }
 

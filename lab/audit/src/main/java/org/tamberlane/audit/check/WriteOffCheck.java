@@ -11,6 +11,7 @@ import org.tamberlane.audit.admin.CampaignDay;
 import org.tamberlane.audit.admin.Dollars;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.admin.WinLine;
+import org.tamberlane.audit.summary.Account;
 import org.tamberlane.audit.summary.Settlement;
 import org.tamberlane.audit.summary.Summary;
 import org.tamberlane.audit.summary.Tally;
@@ -24,8 +25,8 @@ final class WriteOffCheck {
     private final long windowNanos;
     private final List<Fault> faults;
     private final Map<CampaignDay, Spend> spends;
-    private final Map<CampaignDay, Long> bidMoney = new HashMap<>();
-    private final Set<String> edited = new HashSet<>();
+    private final Map<CampaignDay, Account> accounts = new HashMap<>();
+    private final Set<String> rebudgeted = new HashSet<>();
     private final Tally unjustified = new Tally();
     private long priceAboveBid;
     private long winAfterLoss;
@@ -35,8 +36,10 @@ final class WriteOffCheck {
         this.spends = spends;
         windowNanos = summary.windowNanos();
         faults = summary.events().faults();
-        summary.accounts().forEach(account -> bidMoney.put(account.campaignDay, account.bidMoney));
-        summary.events().edits().forEach(edit -> edited.add(edit.campaign()));
+        summary.accounts().forEach(account -> accounts.put(account.campaignDay, account));
+        summary.events().edits().stream()
+                .filter(edit -> edit.budget() != null)
+                .forEach(edit -> rebudgeted.add(edit.campaign()));
     }
 
     void addPriceAboveBid(long writtenOff) {
@@ -84,9 +87,11 @@ final class WriteOffCheck {
     /** What was leased at the time is unknown, so this holds only where the day is nowhere near its budget. */
     private boolean plainlyHadFreeMoney(WinLine line) {
         Spend spend = spends.get(line.campaignDay());
+        Account account = accounts.get(line.campaignDay());
         return spend != null
-                && !edited.contains(spend.campaign())
-                && line.cost() + spend.charged() + spend.held() + bidMoney.getOrDefault(line.campaignDay(), 0L)
-                        < spend.budget() / 100;
+                && account != null
+                && !rebudgeted.contains(spend.campaign())
+                && line.cost() + spend.charged() + spend.held() + account.bidMoney
+                        < Math.min(spend.budget(), account.totalBudget) / 100;
     }
 }

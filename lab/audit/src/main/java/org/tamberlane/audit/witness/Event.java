@@ -24,6 +24,7 @@ public sealed interface Event {
             String campaign,
             @Nullable Long budget,
             @Nullable Boolean active,
+            boolean bulk,
             long firstSent,
             long sent,
             long acknowledged)

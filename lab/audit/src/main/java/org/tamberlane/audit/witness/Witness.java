@@ -1,5 +1,7 @@
 package org.tamberlane.audit.witness;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -28,6 +30,10 @@ public final class Witness implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final Duration EDIT_PATIENCE = Duration.ofMinutes(10);
 
+    private interface Call {
+        void make() throws IOException;
+    }
+
     private final AdminApi admin;
     private final Path record;
     private final List<Event> events = Collections.synchronizedList(new ArrayList<>());
@@ -39,7 +45,7 @@ public final class Witness implements AutoCloseable {
         this.record = record;
     }
 
-    /** Returns once the edit is acknowledged, retrying through any outage; so do {@link #pause} and {@link #resume}. */
+    /** Returns once the edit is acknowledged, retrying through any outage; so do the other edits. */
     public void setBudget(String campaign, long nanoDollars) throws IOException, InterruptedException {
         String dollars = BigDecimal.valueOf(nanoDollars, 9).toPlainString();
         edit(campaign, "{\"daily_budget\": \"" + dollars + "\"}", nanoDollars, null);
@@ -47,6 +53,14 @@ public final class Witness implements AutoCloseable {
 
     public void pause(String campaign) throws IOException, InterruptedException {
         edit(campaign, "{\"status\": \"paused\"}", null, false);
+    }
+
+    /** One bulk edit. These campaigns are not polled. */
+    public void pauseAll(List<String> campaigns) throws IOException, InterruptedException {
+        String lines = campaigns.stream()
+                .map(id -> "{\"id\": \"" + id + "\", \"status\": \"paused\"}\n")
+                .collect(joining());
+        edit(campaigns, null, false, true, () -> admin.patchAll(lines));
     }
 
     public void resume(String campaign) throws IOException, InterruptedException {
@@ -79,21 +93,31 @@ public final class Witness implements AutoCloseable {
 
     private void edit(String campaign, String patch, @Nullable Long budget, @Nullable Boolean active)
             throws IOException, InterruptedException {
+        edit(List.of(campaign), budget, active, false, () -> admin.patch(campaign, patch));
+        pollersByCampaign.computeIfAbsent(campaign, _ -> Thread.startVirtualThread(() -> poll(campaign)));
+    }
+
+    private void edit(List<String> campaigns, @Nullable Long budget, @Nullable Boolean active, boolean bulk, Call call)
+            throws IOException, InterruptedException {
         long firstSent = now();
-        Edit unacknowledged = new Edit(campaign, budget, active, firstSent, firstSent, Event.NEVER);
-        events.add(unacknowledged);
-        while (true) {
-            long sent = now();
-            try {
-                admin.patch(campaign, patch);
-                events.set(events.indexOf(unacknowledged), new Edit(campaign, budget, active, firstSent, sent, now()));
-                pollersByCampaign.computeIfAbsent(campaign, _ -> Thread.startVirtualThread(() -> poll(campaign)));
-                return;
-            } catch (IOException failure) {
-                if (sent - firstSent > EDIT_PATIENCE.toNanos()) {
-                    throw failure;
+        long sent = firstSent;
+        long acknowledged = Event.NEVER;
+        try {
+            while (acknowledged == Event.NEVER) {
+                try {
+                    sent = now();
+                    call.make();
+                    acknowledged = now();
+                } catch (IOException failure) {
+                    if (sent - firstSent > EDIT_PATIENCE.toNanos()) {
+                        throw failure;
+                    }
+                    Thread.sleep(RETRY_PAUSE);
                 }
-                Thread.sleep(RETRY_PAUSE);
+            }
+        } finally {
+            for (String campaign : campaigns) {
+                events.add(new Edit(campaign, budget, active, bulk, firstSent, sent, acknowledged));
             }
         }
     }

@@ -7,10 +7,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.AdminApi;
@@ -20,6 +23,7 @@ import org.tamberlane.audit.check.Rule;
 import org.tamberlane.audit.witness.Event.Fault.Kind;
 import org.tamberlane.audit.witness.Event.Fault.Scope;
 import org.tamberlane.audit.witness.Witness;
+import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.cluster.LocalCluster;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.ClusterFile.Node;
@@ -32,6 +36,7 @@ import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Recording;
+import org.tamberlane.exchange.workload.Campaign;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.system.TestCluster;
@@ -40,10 +45,10 @@ import org.tamberlane.system.TestCluster;
 final class FaultRun implements AutoCloseable {
     static final Duration WIN_WINDOW = Durations.parse(System.getProperty("tamberlane.win-window", "10s"));
 
-    private static final long SEED = Long.getLong("tamberlane.seed", 1);
+    static final long SEED = Long.getLong("tamberlane.seed", 1);
     private static final int REQUESTS_PER_SECOND = Runtime.getRuntime().availableProcessors() < 4 ? 400 : 1000;
     private static final Duration WARM_UP = Duration.ofSeconds(8);
-    private static final Duration RECOVERY = Duration.ofSeconds(10);
+    private static final Duration RECOVERY = Duration.ofSeconds(8);
 
     /** Ends a fault. */
     interface Mend {
@@ -68,7 +73,8 @@ final class FaultRun implements AutoCloseable {
         nodes = cluster.nodes();
         record = nodes.dir().resolve("record");
         AdminClient admin = AdminClient.of(nodes.file());
-        admin.write("POST", "/v1/campaigns", Probes.jsonLines() + Campaigns.lines(new Workload(workload).campaigns()));
+        admin.write("POST", "/v1/campaigns", Probes.jsonLines());
+        new Campaigns(admin).load(new Workload(workload).campaigns());
         new Campaigns(admin).saveTo(record);
         witness = new Witness(Audit.adminApi(nodes.file()), record);
         probes = new Probes(witness);
@@ -78,16 +84,17 @@ final class FaultRun implements AutoCloseable {
     }
 
     static FaultRun start(String name) throws IOException, InterruptedException {
-        return start(name, UnaryOperator.identity());
+        return start(name, TestCluster.spec(), UnaryOperator.identity());
     }
 
-    static FaultRun start(String name, UnaryOperator<WorkloadSpec> changes) throws IOException, InterruptedException {
+    static FaultRun start(String name, ClusterSpec.Builder spec, UnaryOperator<WorkloadSpec> changes)
+            throws IOException, InterruptedException {
         WorkloadSpec workload = WorkloadSpec.standard(SEED)
                 .with("campaigns", 2000)
                 .with("win_share", 0.2)
                 .with("never_retried_share", 0.5)
                 .with("max_notice_delay_seconds", Math.min(30, WIN_WINDOW.toSeconds() / 2));
-        TestCluster cluster = TestCluster.up(name, TestCluster.spec().winWindow(WIN_WINDOW));
+        TestCluster cluster = TestCluster.up(name, spec.winWindow(WIN_WINDOW));
         try {
             return new FaultRun(cluster, changes.apply(workload));
         } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -178,6 +185,7 @@ final class FaultRun implements AutoCloseable {
      */
     void audit(Rule... exercised) throws Exception {
         Thread.sleep(RECOVERY);
+        pauseWorkloadAndAwaitItsMoney();
         probes.awaitMoneyBack(WIN_WINDOW.plusSeconds(60));
         exchange.stop();
         exchange.await();
@@ -209,6 +217,22 @@ final class FaultRun implements AutoCloseable {
             exchange.stop();
             witness.close();
         }
+    }
+
+    /** Whatever the faults did to leases, every nano-dollar must end charged or free. */
+    private void pauseWorkloadAndAwaitItsMoney() throws Exception {
+        List<String> campaigns = new Workload(exchange.part().workload())
+                .campaigns().stream().map(Campaign::id).toList();
+        witness.pauseAll(campaigns);
+        AdminApi admin = Audit.adminApi(nodes.file());
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        Set<String> paused = Set.copyOf(campaigns);
+        Duration promised = WIN_WINDOW.plusSeconds(nodes.file().leaseSeconds() + 30);
+        TestCluster.await("paused campaigns to hold nothing", promised, () -> {
+            Thread.sleep(Duration.ofSeconds(1));
+            return admin.spend(today.minusDays(1), today.plusDays(1)).stream()
+                    .noneMatch(spend -> spend.held() > 0 && paused.contains(spend.campaign()));
+        });
     }
 
     private List<Node> running(String role) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.command.ClusterFile.Node;
+import org.tamberlane.system.TestCluster;
 import org.tamberlane.system.faults.FaultRun.Mend;
 
 class RegionFaultsTest {
@@ -36,6 +37,7 @@ class RegionFaultsTest {
     void regionPartitionedForLongerThanTheWindow() throws Exception {
         try (FaultRun run = FaultRun.start(
                 "partition-for-long",
+                TestCluster.spec(),
                 workload -> workload.with("never_retried_share", 1)
                         .with("overdue_share", 0.02)
                         .with("overdue_seconds", WIN_WINDOW.toSeconds() + 25))) {

@@ -1,0 +1,122 @@
+package org.tamberlane.system;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.audit.Audit;
+import org.tamberlane.audit.admin.AdminApi;
+import org.tamberlane.audit.admin.WinLine;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.exchange.Json;
+
+/** The notices that the exchange's workloads never send, one by one, against what docs/guarantees.md says of them. */
+class NoticeRulingsTest {
+    private static final long BID = 4_000_000;
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private ClusterFile file;
+
+    @Test
+    void eachUnusualNoticeIsChargedOrWrittenOffAsPromised() throws Exception {
+        var spec =
+                TestCluster.spec().regions(2).rtt("0").winWindow(ofSeconds(5)).horizon(ofSeconds(45));
+        try (TestCluster cluster = TestCluster.up("notice-rulings", spec)) {
+            file = cluster.nodes().file();
+            AdminApi admin = Audit.adminApi(file);
+            admin.client().write("POST", "/v1/campaigns", campaign("rich", "1000") + campaign("poor", "0.004"));
+
+            JsonNode aboveBid = bid("rich");
+            assertThat(win(aboveBid, "10")).isEqualTo(204);
+            JsonNode noPrice = bid("rich");
+            assertThat(win(noPrice, "")).isEqualTo(204);
+            JsonNode auditedThenWon = bid("rich");
+            assertThat(win(auditedThenWon, "AUDIT")).isEqualTo(204);
+            assertThat(win(auditedThenWon, "1")).isEqualTo(204);
+            assertThat(win(auditedThenWon, "3")).isEqualTo(204);
+
+            // The budget covers one bid, so a second shows that the loss gave the money back.
+            JsonNode lostThenWon = bid("poor");
+            assertThat(send(lostThenWon.get("lurl").asText().replace("${AUCTION_LOSS}", "102")))
+                    .isEqualTo(204);
+            JsonNode successor = bid("poor");
+            assertThat(win(successor, "4")).isEqualTo(204);
+            assertThat(win(lostThenWon, "4")).isEqualTo(204);
+
+            JsonNode late = bid("rich");
+            JsonNode pastHorizon = bid("rich");
+            Thread.sleep(ofSeconds(32));
+            assertThat(win(late, "2")).isEqualTo(204);
+            assertThat(win(late, "2")).isEqualTo(204);
+            assertThat(win(aboveBid, "10")).isEqualTo(204);
+            Thread.sleep(ofSeconds(28));
+            assertThat(win(pastHorizon, "2")).isEqualTo(410);
+            assertThat(win(aboveBid, "10")).isIn(204, 410);
+
+            List<WinLine> log = new ArrayList<>();
+            admin.forEachWin(log::add);
+            assertThat(log)
+                    .extracting(WinLine::bidId, WinLine::charged, WinLine::writtenOff)
+                    .containsExactlyInAnyOrder(
+                            tuple(id(aboveBid), BID, 6_000_000L),
+                            tuple(id(noPrice), BID, 0L),
+                            tuple(id(auditedThenWon), 1_000_000L, 0L),
+                            tuple(id(successor), BID, 0L),
+                            tuple(id(lostThenWon), 0L, BID),
+                            tuple(id(late), 2_000_000L, 0L));
+        }
+    }
+
+    private static String campaign(String id, String budget) {
+        return """
+                {"id": "%s", "advertiser": "a", "daily_budget": "%s", "bid_cpm": "4", "pacing": "asap", \
+                "targeting": {"properties": ["%s.example"]}, "creatives": [{"id": "c", "type": "banner", \
+                "sizes": ["300x250"], "markup": "<p>ad</p>", "domain": "a.example"}]}
+                """.formatted(id, budget, id);
+    }
+
+    /** Asks the first bidder until it has money for the campaign. */
+    private JsonNode bid(String campaign) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(file.withRole("bidder").getFirst().bidUrls().get("final-losses")))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString("""
+                        {"id": "r", "tmax": 1000, "site": {"domain": "%s.example"},
+                         "imp": [{"id": "1", "banner": {"w": 300, "h": 250}}]}
+                        """.formatted(campaign)))
+                .build();
+        List<JsonNode> bids = new ArrayList<>();
+        TestCluster.await("a bid from " + campaign, ofSeconds(20), () -> {
+            HttpResponse<String> answer = http.send(request, HttpResponse.BodyHandlers.ofString());
+            return answer.statusCode() == 200
+                    && bids.add(Json.MAPPER.readTree(answer.body()).at("/seatbid/0/bid/0"));
+        });
+        return bids.getFirst();
+    }
+
+    private int win(JsonNode bid, String price) throws Exception {
+        return send(bid.get("burl").asText().replace("${AUCTION_PRICE}", price));
+    }
+
+    /** Sends a notice to the other region than the one that bid. */
+    private int send(String url) throws Exception {
+        URI notice = URI.create(url.replaceAll("\\$\\{[A-Z_]+}", ""));
+        URI elsewhere = URI.create(file.withRole("bidder").getLast().bidUrls().get("default"))
+                .resolve(notice.getRawPath() + "?" + notice.getRawQuery());
+        return http.send(HttpRequest.newBuilder(elsewhere).build(), HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+    }
+
+    private static String id(JsonNode bid) {
+        return bid.get("id").asText();
+    }
+}
