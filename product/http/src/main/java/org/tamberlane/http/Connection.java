@@ -201,6 +201,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
                 serve();
             } catch (RefusedException e) {
                 refuse(e);
+            } catch (RuntimeException e) {
+                channel.pipeline().fireExceptionCaught(e);
             }
         }
         settle();

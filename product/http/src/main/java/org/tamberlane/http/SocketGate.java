@@ -25,6 +25,7 @@ final class SocketGate extends ChannelDuplexHandler {
     private final @Nullable DeadlineRing ring;
     private final boolean encrypted;
     private @Nullable ByteBuf ciphertext;
+    private long lastReadArrivalNanos;
 
     SocketGate(
             Channel channel,
@@ -38,8 +39,9 @@ final class SocketGate extends ChannelDuplexHandler {
         this.encrypted = encrypted;
     }
 
+    /** For the bytes last read, which TLS may pass on a little later. */
     long earliestArrivalNanos() {
-        return clock.earliestArrivalNanos();
+        return lastReadArrivalNanos;
     }
 
     void setReading(boolean reading) {
@@ -51,6 +53,7 @@ final class SocketGate extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+        lastReadArrivalNanos = clock.earliestArrivalNanos();
         if (((ByteBuf) bytes).readableBytes() >= BACKED_UP_BYTES
                 && channel.config().isAutoRead()) {
             clock.distrustPollsUntil(System.nanoTime());
@@ -82,6 +85,10 @@ final class SocketGate extends ChannelDuplexHandler {
     }
 
     private boolean transmit(long deadlineNanos, ByteBuf bytes) {
+        if (!bytes.isReadable()) { // TLS is busy with a handshake, and would send the response afterwards.
+            bytes.release();
+            return false;
+        }
         if (ring != null && channel instanceof UnixChannel socket) {
             int sentBytes = ring.sendBefore(deadlineNanos, socket.fd().intValue(), bytes.nioBuffer());
             if (!bytes.skipBytes(sentBytes).isReadable() || sentBytes == 0) {

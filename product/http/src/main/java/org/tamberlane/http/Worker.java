@@ -75,7 +75,8 @@ final class Worker {
             if (tls != null) {
                 SSLEngine engine = tls.createSSLEngine();
                 engine.setUseClientMode(false);
-                channel.pipeline().addLast(new SslHandler(engine));
+                // A handshake takes milliseconds, which the loop's other connections can't spare.
+                channel.pipeline().addLast(new SslHandler(engine, Thread::startVirtualThread));
             }
             channel.pipeline().addLast(connection);
             connections.add(connection);

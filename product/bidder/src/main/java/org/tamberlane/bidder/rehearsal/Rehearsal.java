@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.ExchangeSettings;
@@ -57,6 +58,10 @@ public final class Rehearsal {
         var money = new PlayMoney(offers(), catalog.listenerFor(0));
         money.step(Stops.NONE);
         List<byte[]> script = requests();
+        while (!money.wallet().permit().isFunded(0) && System.nanoTime() - endNanos < 0) {
+            LockSupport.parkNanos(1_000_000);
+            money.step(Stops.NONE);
+        }
         var answer = new byte[16 * 1024];
         int bids = 0;
         try (HttpListener listener = listen(catalog, money, kernelGuard);

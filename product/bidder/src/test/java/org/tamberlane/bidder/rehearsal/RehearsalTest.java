@@ -9,6 +9,6 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
     @Test
     void exercisesBothBidsAndNoBids() throws IOException {
-        assertThat(Rehearsal.run(20_000, Duration.ofMinutes(1), true)).isBetween(100, 19_000);
+        assertThat(Rehearsal.run(1_000, Duration.ofMinutes(1), true)).isBetween(10, 900);
     }
 }

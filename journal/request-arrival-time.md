@@ -1,0 +1,37 @@
+# Dating a request
+
+**Problem.** After a pause, socket buffers and the accept queue hold old requests. Timed from the read, each would get a
+bid long after its deadline.
+
+**Options.** Only the last was built. The others fell on reasoning, not on measurement.
+
+| Option | Why not |
+|---|---|
+| The kernel's receive time (`SO_TIMESTAMPNS`) | On TCP it is the time of the *last* segment read, so an old request with a fresh one pipelined behind it looks fresh: wrong in the unsafe direction. It is wall time. Netty has no such read, so we would own the read path |
+| `TCP_INFO`'s time since the last data | The same fault, a system call for each read, and 4 ms steps |
+| The time of the previous read on that socket | Safe, but a request on a connection idle for a minute is a minute old |
+| A watchdog that notices pauses | Misses an event loop that is merely behind, which is the overload case |
+| **The last poll that proved the socket empty** | Chosen. It can only overstate an age, covers pauses and queues alike, and works on epoll and NIO |
+
+**How.** Netty calls its `SelectStrategy` at the start of each turn. Ours reads the clock and then polls without blocking.
+If nothing is ready, every socket was empty at that time. If something is, it arrived after the previous poll. A 2 ms
+timer keeps a sleeping loop's answer fresh.
+
+The first plan was to run the loop by hand and time whole turns. That overstates by two ticks, not one, and it rests on
+every turn polling, which Netty does not promise when a task arrives as it decides whether to block.
+
+**Where "polled means empty" is false**, each found by asking what a poll can miss:
+
+- A new connection was in the accept queue, where no worker polls. It carries the accept loop's time until its worker has polled it.
+- The accept loop takes 16 connections a turn by default, and a poll reports 4,096 sockets. Both limits are raised.
+- A large read may leave bytes behind, in the socket or at a sender whose window closed. After a read of 48 KiB, the socket
+  keeps its old time for another turn. A first idea, 32 KiB with several requests in it, would have aged a client that
+  pipelines 16 requests at a time for ever.
+- A connection that is not being read, for back pressure, keeps its old time.
+
+**Cost.** One more `epoll_wait` before each sleep, and 500 wake-ups a second on an idle loop. The latency histogram
+overstates by up to a tick.
+
+**Shedding uses the same clock.** A request that has waited over half its exchange's usual time gets a no-bid unparsed.
+That needs no estimate of capacity: the loop serves in full for as long as it can afford to. It applies only when the last
+two turns saw 64 requests. Without that, a lone request with a long `tmax` would be shed after any hiccup.
