@@ -30,6 +30,7 @@
     <module>lab/bench</module>
     <module>lab/microbench</module>
     <module>lab/simulator</module>
+    <module>lab/delivery</module>
     <module>cli</module>
     <module>lab/system-tests</module>
   </modules>

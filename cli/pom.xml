@@ -35,6 +35,11 @@
       <artifactId>tamberlane-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-delivery</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

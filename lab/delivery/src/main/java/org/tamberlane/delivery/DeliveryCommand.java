@@ -1,0 +1,51 @@
+package org.tamberlane.delivery;
+
+import java.io.PrintWriter;
+import java.util.List;
+import org.tamberlane.command.Subcommand;
+import org.tamberlane.command.UserError;
+import org.tamberlane.delivery.cases.Case;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "simulate-delivery",
+        description = "Measures, on virtual time, how much a fleet spends against an ideal central counter.")
+public final class DeliveryCommand implements Subcommand, Runnable {
+    @Spec
+    CommandSpec spec;
+
+    @Parameters(arity = "1..*", paramLabel = "CASE", description = "Any of: ${COMPLETION-CANDIDATES}.")
+    List<Case> cases;
+
+    @Option(names = "--bidders", defaultValue = "600", description = "At least 8. Default: ${DEFAULT-VALUE}.")
+    int bidders;
+
+    @Option(
+            names = "--campaigns",
+            defaultValue = "2000",
+            description =
+                    "For the cases that run a mix; 40,000 need about 30 GB with 600 bidders. Default: ${DEFAULT-VALUE}.")
+    int campaigns;
+
+    @Option(names = "--seed", defaultValue = "1")
+    long seed;
+
+    @Override
+    public void run() {
+        if (bidders < 8 || bidders > 5_000 || campaigns < 20 || campaigns > 50_000) {
+            throw new UserError("--bidders must be from 8 to 5,000, and --campaigns from 20 to 50,000");
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        for (Case each : cases) {
+            out.println(each);
+            each.run(new Case.Size(bidders, campaigns, seed))
+                    .byName()
+                    .forEach((name, value) -> out.printf("%,14.2f  %s%n", value, name));
+            out.flush();
+        }
+    }
+}

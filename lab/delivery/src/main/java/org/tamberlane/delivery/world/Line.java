@@ -1,0 +1,70 @@
+package org.tamberlane.delivery.world;
+
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.pacing.Plan;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.json.CampaignJson;
+
+/** One campaign in a run: its settings and demand, which a case may change, and what became of its matches. */
+public final class Line {
+    public static final long DOLLAR = 1_000_000_000L;
+
+    public final String kind;
+    public final long priceNanos;
+    public long budgetNanos;
+    public boolean even;
+    public boolean paused;
+    public String zone = "UTC";
+    public double matchesPerSecond;
+    public double winShare = 0.05;
+
+    /** The only region in which it matches, or -1 for all. */
+    public int region = -1;
+
+    public long matches;
+    public long bids;
+    public long referenceBids;
+    public long spendNanos;
+    public long referenceSpendNanos;
+    public final long[] matchesByRegion = new long[Fleet.REGIONS];
+    public final long[] bidsByRegion = new long[Fleet.REGIONS];
+
+    /** Bids under each of the first few broker leases, by id. */
+    public final long[] bidsByLease = new long[16];
+
+    int number = -1;
+    long version;
+    double untilNextMatch;
+
+    @Nullable
+    Plan plan;
+
+    double planSpentAtStart;
+    long referenceBidsAtStart;
+
+    public Line(String kind, long budgetDollars, long cpmCents, double matchesPerSecond) {
+        this.kind = kind;
+        this.budgetNanos = budgetDollars * DOLLAR;
+        this.priceNanos = cpmCents * 10_000;
+        this.matchesPerSecond = matchesPerSecond;
+    }
+
+    public int number() {
+        return number;
+    }
+
+    Campaign toCampaign() {
+        return CampaignJson.parse("""
+                {"id": "c%d", "advertiser": "a", "status": "%s", "pacing": "%s", "time_zone": "%s",
+                 "daily_budget": "%s", "bid_cpm": "%s",
+                 "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "a.example"}]}
+                """.formatted(
+                        number,
+                        paused ? "paused" : "active",
+                        even ? "even" : "asap",
+                        zone,
+                        BigDecimal.valueOf(budgetNanos, 9).toPlainString(),
+                        BigDecimal.valueOf(priceNanos, 6).toPlainString()));
+    }
+}

@@ -1,0 +1,162 @@
+package org.tamberlane.delivery.world;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.tamberlane.audit.reference.CentralCounter;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.pacing.Plan;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+
+/**
+ * Offers the same random matches to a fleet and to the central counter. Campaigns don't compete, so every match that
+ * finds money is a bid. Wins pay the bid's price after a few seconds, and there are no loss notices.
+ *
+ * <p>The counter paces an {@code even} campaign exactly on the product's plan, knowing its true share of wins.
+ */
+public final class Market {
+    private static final int MOST_CAMPAIGNS = 50_000;
+    private static final int PICKS = 1 << 14;
+    private static final double MEAN_NOTICE_MILLIS = 2_500;
+
+    public final Fleet fleet;
+    public final SplittableRandom random;
+    public final List<Line> lines = new ArrayList<>();
+
+    /** Scales all demand. */
+    public double volume = 1;
+
+    private final CentralCounter reference = new CentralCounter(new long[MOST_CAMPAIGNS]);
+    private final Map<Plan.Schedule, Plan> plans = new HashMap<>();
+    private final int[] days = new int[MOST_CAMPAIGNS];
+
+    /** Bidders, repeated by their share of the traffic: for each region, and last for all. */
+    private final List<List<Bidder>> picks = new ArrayList<>();
+
+    public Market(int bidders, String startTime, long seed) {
+        random = new SplittableRandom(seed);
+        fleet = new Fleet(bidders, Instant.parse(startTime).toEpochMilli(), random.split());
+        for (int region = 0; region <= Fleet.REGIONS; region++) {
+            picks.add(new ArrayList<>());
+        }
+        for (Bidder bidder : fleet.bidders) {
+            for (int i = (int) (random.nextDouble(0.3, 1.7) * PICKS / bidders); i >= 0; i--) {
+                picks.get(bidder.region).add(bidder);
+                picks.getLast().add(bidder);
+            }
+        }
+        run(3_000);
+    }
+
+    /** Creates or edits campaigns. The fleet and the counter both hear of it now. */
+    public void write(List<Line> written) {
+        List<CampaignWrite> writes = new ArrayList<>();
+        for (Line line : written) {
+            if (line.number < 0) {
+                line.number = lines.size();
+                line.untilNextMatch = random.nextExponential();
+                lines.add(line);
+            }
+            reference.setBudget(line.number, line.budgetNanos);
+            writes.add(new CampaignWrite(line.toCampaign(), line.version++));
+        }
+        fleet.submit(new Command.Edit("delivery", writes));
+    }
+
+    /** Lets the fleet run without traffic. */
+    public void rest(long millis) {
+        double before = volume;
+        volume = 0;
+        run(millis);
+        volume = before;
+    }
+
+    public void run(long millis) {
+        for (long until = fleet.clock.millis() + millis; fleet.clock.millis() < until; ) {
+            fleet.step();
+            reference.advanceTo(fleet.clock.millis());
+            if (fleet.clock.millis() % 1_000 == 100) {
+                lines.forEach(this::followDay);
+            }
+            double seconds = volume * Clock.STEP_MILLIS / 1_000;
+            for (Line line : lines) {
+                line.untilNextMatch -= line.paused ? 0 : line.matchesPerSecond * seconds;
+                for (; line.untilNextMatch < 0; line.untilNextMatch += random.nextExponential()) {
+                    match(line);
+                }
+            }
+        }
+    }
+
+    public CampaignBook book(Line line) {
+        return Objects.requireNonNull(fleet.books.state().campaign(line.number));
+    }
+
+    public Plan plan(Line line) {
+        if (line.plan == null) {
+            line.plan = plans.computeIfAbsent(Plan.Schedule.of(book(line)), Plan::new);
+            line.planSpentAtStart = line.plan.shareSpentBy(book(line).today().replannedMillis());
+            line.referenceBidsAtStart = line.referenceBids;
+        }
+        return line.plan;
+    }
+
+    private void followDay(Line line) {
+        CampaignBook book = fleet.books.state().campaign(line.number);
+        if (book != null && book.today().epochDay() != days[line.number]) {
+            if (days[line.number] != 0) {
+                reference.startDay(line.number);
+            }
+            days[line.number] = book.today().epochDay();
+            line.plan = null;
+        }
+    }
+
+    private void match(Line line) {
+        List<Bidder> candidates = picks.get(line.region < 0 ? Fleet.REGIONS : line.region);
+        Bidder bidder = candidates.get(random.nextInt(candidates.size()));
+        boolean wins = random.nextDouble() < line.winShare;
+        long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * MEAN_NOTICE_MILLIS)) : 0;
+        long cost = wins ? line.priceNanos : 0;
+        line.matches++;
+        line.matchesByRegion[bidder.region]++;
+        if (reference.covers(line.number, line.priceNanos) && isOnPlan(line)) {
+            reference.bid(
+                    line.number,
+                    line.priceNanos,
+                    fleet.clock.millis() + (wins ? noticeMillis : Fleet.WIN_WINDOW_MILLIS),
+                    cost);
+            line.referenceBids++;
+            line.referenceSpendNanos += cost;
+        }
+        Bid bid = bidder.bid(
+                line.number, line.priceNanos, campaign -> book(line).listing().revision(), fleet.clock);
+        if (bid != null) {
+            line.bids++;
+            line.spendNanos += cost;
+            line.bidsByRegion[bidder.region]++;
+            line.bidsByLease[(int) (bid.brokerLease() % line.bidsByLease.length)]++;
+            if (wins) {
+                fleet.clock.after(noticeMillis, () -> fleet.notice(new Notice(Notice.Kind.WIN, bid, cost, 0)));
+            }
+        }
+    }
+
+    private boolean isOnPlan(Line line) {
+        if (!line.even || days[line.number] == 0) {
+            return true;
+        }
+        double share = (plan(line).shareSpentBy(fleet.clock.wallMillis()) - line.planSpentAtStart)
+                / (1 - line.planSpentAtStart);
+        double expectedSpend =
+                (double) ((line.referenceBids - line.referenceBidsAtStart) * line.priceNanos) * line.winShare;
+        return expectedSpend <= share * (double) line.budgetNanos;
+    }
+}
