@@ -66,8 +66,11 @@ public final class PlainPacer implements Pacer {
         }
         long room = book.terms().pacing() == Campaign.Pacing.ASAP ? day.budgetNanos() : evenRoomNanos(book, wallMillis);
         if (room >= least) {
+            long bid = book.terms().bidNanos();
+            long bids = Math.min(room, book.freeNanos(day)) / bid / Math.max(1, book.accounts().size());
+            long share = book.accounts().size() < 2 ? 0 : Math.max(1, bids) * bid;
             allotments.add(new Allotment(
-                    book.number(), book.listing().generation(), wantedNanos, day.committedNanos() + room));
+                    book.number(), book.listing().generation(), grantedNanos + share, day.committedNanos() + room));
         }
     }
 

@@ -2,10 +2,9 @@ package org.tamberlane.escrow.wallet;
 
 import org.tamberlane.escrow.lease.RecentUse;
 
-/** Decides how much one slice should hold: a standing couple of bids, plus what it has lately used in a second. */
+/** Asks for everything, so that each budget is split equally. */
 final class Appetite {
-    private static final int STANDING_BIDS = 2;
-    private static final int GROWTH_WHEN_DRY = 4;
+    private static final long EVERYTHING_NANOS = 10_000_000_000_000_000L;
 
     private final RecentUse recentUse = new RecentUse();
     private long largeBidNanos;
@@ -18,19 +17,7 @@ final class Appetite {
 
     /** Sets what the slice wants, and gives back any surplus. */
     void resize(Slice slice, long newlyUsedNanos, long nowNanos) {
-        long bid = slice.listing().bidNanos();
-        boolean ranDry = slice.availableNanos() < bid && slice.unmetNanos() == 0;
-        recentUse.add(ranDry ? GROWTH_WHEN_DRY * newlyUsedNanos : newlyUsedNanos, nowNanos);
-        largeBidNanos = Math.max(largeBidNanos, slice.collectLargeMiss());
-        long target = STANDING_BIDS * Math.max(bid, largeBidNanos)
-                + recentUse.nanosPerSecond(nowNanos) / Math.max(1, bid) * bid;
-        if (slice.unspentNanos() > 2 * target) {
-            slice.giveBack(slice.unspentNanos() - target);
-        }
-        long expected = slice.unspentNanos() + slice.unmetNanos();
-        if (expected < target - target / 4 || expected > 2 * target) {
-            slice.wantedNanos = slice.usedNanos + slice.returnedNanos + target;
-        }
+        slice.wantedNanos = EVERYTHING_NANOS;
     }
 
     boolean isIdle(Slice slice, long nowNanos) {
