@@ -131,7 +131,7 @@ final class ChangeCases {
         }
         figures.put("dollars stranded" + note, (double) total / Line.DOLLAR);
         figures.put("campaigns with more stranded than allowed" + note, over);
-        figures.putPercent("most stranded, of what is allowed" + note, worst, 1);
+        figures.putPercent("most stranded, of what is allowed" + note, worst);
     }
 
     /** The end of the last quarter of a second in which the fleet fell short of that share of the reference. */

@@ -49,11 +49,11 @@ final class DayCases {
         });
         for (Line line : lines) {
             putDelivery(line, figures);
-            figures.putPercent("furthest from the plan, " + line.kind, offPlan[line.number()], 1);
+            figures.putPercent("furthest from the plan, " + line.kind, offPlan[line.number()]);
             figures.putPercent(
-                    "fastest 5 minutes after the outage, against the plan, " + line.kind, burst[line.number()], 1);
+                    "fastest 5 minutes after the outage, against the plan, " + line.kind, burst[line.number()]);
         }
-        figures.putPercent("the plan's furthest lead over the traffic", lead[1], 1);
+        figures.putPercent("the plan's furthest lead over the traffic", lead[1]);
     }
 
     /** What holding each lost bid for five minutes costs. */

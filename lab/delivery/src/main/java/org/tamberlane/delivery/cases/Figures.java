@@ -11,8 +11,16 @@ public final class Figures {
         byName.put(name, value);
     }
 
-    void putPercent(String name, double part, double whole) {
-        put(name + ", %", 100 * part / whole);
+    void put(String name, long value) {
+        put(name, (double) value);
+    }
+
+    void putPercent(String name, long part, long whole) {
+        putPercent(name, (double) part / (double) whole);
+    }
+
+    void putPercent(String name, double share) {
+        put(name + ", %", 100 * share);
     }
 
     public Map<String, Double> byName() {

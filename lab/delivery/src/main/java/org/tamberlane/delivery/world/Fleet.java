@@ -11,7 +11,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.pacing.PlainPacer;
+import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
@@ -53,7 +53,7 @@ public final class Fleet {
     public Fleet(int bidderCount, long startWallMillis, SplittableRandom random) {
         clock = new Clock(startWallMillis);
         var settings = new BooksSettings(Duration.ofMillis(WIN_WINDOW_MILLIS), Duration.ofHours(1));
-        leader = new Leader(books, settings, new PlainPacer(), this::ledgerToBroker, 0);
+        leader = new Leader(books, settings, new DemandPacer(), this::ledgerToBroker, 0);
         for (int number = 0; number < BROKERS; number++) {
             int broker = number;
             brokers.add(new Broker(

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BooksSettings;
-import org.tamberlane.books.pacing.PlainPacer;
+import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.simulator.check.ExchangeBooks;
 import org.tamberlane.simulator.check.Tally;
@@ -92,7 +92,7 @@ public final class Simulation {
                 dice.pick(List.of(10L, 50L, 50L, 100L, 100L)),
                 Advertisers.startWallMillis(dice),
                 settings,
-                PlainPacer::new);
+                DemandPacer::new);
     }
 
     private void misbehave() {

@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.broker;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.lease.Account;
 import org.tamberlane.escrow.lease.Lease;
 
@@ -8,8 +9,17 @@ final class Loan extends Account {
     final Pool pool;
     final Lease<Loan> lease;
 
-    /** Whether it stands in its pool's queue. */
-    boolean waiting;
+    // Kept by the queue that it waits in.
+    @Nullable
+    LoanQueue queue;
+
+    @Nullable
+    Loan ahead;
+
+    @Nullable
+    Loan behind;
+
+    long queuedNanos;
 
     Loan(Pool pool, Lease<Loan> lease) {
         super(pool.campaign, pool.generation);

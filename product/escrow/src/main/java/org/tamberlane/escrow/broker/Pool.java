@@ -1,23 +1,23 @@
 package org.tamberlane.escrow.broker;
 
-import java.util.ArrayDeque;
 import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.lease.RecentUse;
 import org.tamberlane.escrow.message.Listing;
 
-/** A broker's account with the ledger, and the loans made from it. Its {@code usedNanos} is the sum of theirs. */
+/**
+ * A broker's account with the ledger, and the loans made from it. Its {@code usedNanos} is the sum of theirs. It keeps
+ * a reserve, so that most refills need no trip to the ledger. While money is scarce it keeps none, and serves only
+ * urgent loans.
+ */
 final class Pool extends HeldAccount {
     private static final int RESERVE_SECONDS = 2;
-    private static final int RESERVE_BIDS = 2;
 
-    private final ArrayDeque<Loan> queue = new ArrayDeque<>(1);
+    private final LoanQueue urgentLoans = new LoanQueue();
+    private final LoanQueue standingLoans = new LoanQueue();
     private final RecentUse recentUse = new RecentUse();
 
     /** Unspent money in bidders' hands. */
     private long lentNanos;
-
-    /** What the bidders want and don't have. */
-    private long unmetLoansNanos;
 
     /** Kept by the treasury: whether it is due another look. */
     boolean underReview;
@@ -26,36 +26,21 @@ final class Pool extends HeldAccount {
         super(listing);
     }
 
-    long freeNanos() {
-        return unspentNanos() - lentNanos;
-    }
-
-    void onReport(Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos, long nowNanos) {
+    void onReport(Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long nowNanos) {
         usedNanos += newlyUsedNanos;
         lentNanos -= newlyUsedNanos + newlyReturnedNanos;
-        unmetLoansNanos += loan.unmetNanos() - unmetBeforeNanos;
         recentUse.add(newlyUsedNanos, nowNanos);
-        enqueue(loan);
+        (loan.urgent ? urgentLoans : standingLoans).place(loan);
     }
 
-    /** Lends to the waiting bidders in turn, in whole bids when there is not enough for all. */
     void lend() {
+        if (isRecalled()) {
+            return;
+        }
         long bid = Math.max(1, listing().bidNanos());
-        while (!isRecalled() && !queue.isEmpty()) {
-            long free = freeNanos();
-            long share = free >= unmetLoansNanos ? free : Math.max(1, free / bid / queue.size()) * bid;
-            long more = Math.min(queue.getFirst().unmetNanos(), share);
-            if (more > free) {
-                return;
-            }
-            Loan loan = queue.removeFirst();
-            loan.waiting = false;
-            if (more > 0) {
-                loan.lease.grant(loan, more);
-                lentNanos += more;
-                unmetLoansNanos -= more;
-                enqueue(loan);
-            }
+        lentNanos += urgentLoans.serve(freeNanos(), bid);
+        if (!listing().scarce()) {
+            lentNanos += standingLoans.serve(freeNanos(), bid);
         }
     }
 
@@ -63,32 +48,36 @@ final class Pool extends HeldAccount {
     boolean resize(long nowNanos) {
         long free = freeNanos();
         if (isRecalled()) {
-            queue.clear();
             returnedNanos += free;
             return free > 0;
         }
-        long reserve = RESERVE_BIDS * listing().bidNanos() + RESERVE_SECONDS * recentUse.nanosPerSecond(nowNanos);
-        boolean surplus = free > unmetLoansNanos + 2 * reserve;
+        boolean scarce = listing().scarce();
+        long reserve = scarce
+                ? 0
+                : RESERVE_SECONDS * recentUse.wholeBidsNanos(listing().bidNanos(), nowNanos);
+        long unmet = urgentLoans.unmetNanos() + (scarce ? 0 : standingLoans.unmetNanos());
+        long slack = scarce ? 0 : reserve + listing().bidNanos();
+        boolean surplus = scarce ? free > 0 : free > unmet + reserve + slack;
         if (surplus) {
-            returnedNanos += free - unmetLoansNanos - reserve;
+            returnedNanos += scarce ? free : free - unmet - reserve;
         }
-        long needed = usedNanos + returnedNanos + lentNanos + unmetLoansNanos;
+        long needed = usedNanos + returnedNanos + lentNanos + unmet;
         long spare = Math.max(wantedNanos, grantedNanos) - needed;
-        if (surplus || spare < reserve / 2 || (unmetNanos() > 0 && spare > 2 * reserve)) {
+        boolean nowUrgent = urgentLoans.unmetNanos() > 0;
+        boolean reask =
+                spare < reserve / 2 || (unmetNanos() > 0 && (spare > reserve + slack + unmet || nowUrgent != urgent));
+        if (surplus || reask) {
             wantedNanos = needed + reserve;
-            return true;
+            urgent = nowUrgent;
         }
-        return false;
+        return surplus || reask;
     }
 
     boolean isIdle(long nowNanos) {
-        return isRecalled() || recentUse.nanosPerSecond(nowNanos) < listing().bidNanos() / 2 + 1;
+        return isRecalled() || recentUse.wholeBidsNanos(listing().bidNanos(), nowNanos) == 0;
     }
 
-    private void enqueue(Loan loan) {
-        if (!loan.waiting && loan.unmetNanos() > 0) {
-            loan.waiting = true;
-            queue.addLast(loan);
-        }
+    private long freeNanos() {
+        return unspentNanos() - lentNanos;
     }
 }

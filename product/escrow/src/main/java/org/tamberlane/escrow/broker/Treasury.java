@@ -132,7 +132,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     }
 
     @Override
-    protected Pool open(Listing listing) {
+    protected Pool open(Listing listing, long nowNanos) {
         return new Pool(listing);
     }
 
@@ -156,7 +156,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     public void reported(
             Lease<Loan> lease, Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos) {
         Pool pool = loan.pool;
-        pool.onReport(loan, newlyUsedNanos, newlyReturnedNanos, unmetBeforeNanos, nowNanos);
+        pool.onReport(loan, newlyUsedNanos, newlyReturnedNanos, nowNanos);
         balance(pool, nowNanos);
         if (pool.isRecalled()) {
             if (newlyUsedNanos > 0) {

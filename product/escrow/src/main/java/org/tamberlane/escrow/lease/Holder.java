@@ -53,7 +53,7 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     /** Opens this role's account for a generation. */
-    protected abstract A open(Listing listing);
+    protected abstract A open(Listing listing, long nowNanos);
 
     /** An account was opened, relisted or recalled. */
     protected abstract void onListed(A account, long nowNanos);
@@ -127,7 +127,7 @@ public abstract class Holder<A extends HeldAccount> {
             if (!listing.open()) {
                 return;
             }
-            account = open(listing);
+            account = open(listing, nowNanos);
             accounts.put(Account.key(account.campaign, account.generation), account);
             while (currentByCampaign.size() <= account.campaign) {
                 currentByCampaign.add(null);

@@ -10,6 +10,12 @@ public final class RecentUse {
     private long sumNanos;
     private long fadedStep;
 
+    /** What was recently used, rounded down to whole bids. */
+    public long wholeBidsNanos(long bidNanos, long nowNanos) {
+        long recent = nanosPerSecond(nowNanos);
+        return recent - recent % Math.max(1, bidNanos);
+    }
+
     public void add(long usedNanos, long nowNanos) {
         sumNanos = nanosPerSecond(nowNanos) + usedNanos;
     }

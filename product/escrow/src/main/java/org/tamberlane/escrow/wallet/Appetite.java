@@ -1,26 +1,116 @@
 package org.tamberlane.escrow.wallet;
 
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.RecentUse;
 
-/** Asks for everything, so that each budget is split equally. */
+/**
+ * Decides how much one slice should hold: one standing bid, because asking after a rare match is too late, plus about
+ * a second of the demand that it has seen, paid for or missed. While the campaign's money is scarce, a slice that has
+ * gone unusually long without a match gives its money back.
+ */
 final class Appetite {
-    private static final long EVERYTHING_NANOS = 10_000_000_000_000_000L;
+    /**
+     * How many misses a slice counts each time that it has all it asked for. After that it is passed over until more
+     * money comes, so a campaign that is held back costs the bidding threads nothing.
+     */
+    static final int MISSES_TO_COUNT = 64;
 
-    private final RecentUse recentUse = new RecentUse();
+    /** How much larger than seen the demand is taken to be, when there were too many misses to count. */
+    private static final int UNCOUNTED_FACTOR = 8;
+
+    /** Matches come in clumps, which matters most at a few a second. */
+    private static final int CHANCE_BIDS = 2;
+
+    private static final int IDLE_GAPS = 3;
+    private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
+
+    /** An impression may be worth many bids. Room is kept for one of up to this many, for a while. */
+    private static final int LARGEST_BIDS = 1_000;
+
+    private static final long LARGE_MEMORY_NANOS = 600_000 * Terms.NANOS_PER_MILLI;
+
+    private final RecentUse demand = new RecentUse();
+    private boolean matched;
+    private long quietSinceNanos;
+    private long usualGapNanos;
     private long largeBidNanos;
+    private long largeMissedNanos;
+
+    Appetite(long nowNanos) {
+        quietSinceNanos = nowNanos;
+    }
 
     /** Takes over what the same campaign's last slice had learned. */
     void inherit(Appetite last, long nowNanos) {
-        recentUse.add(last.recentUse.nanosPerSecond(nowNanos), nowNanos);
+        demand.add(last.demand.nanosPerSecond(nowNanos), nowNanos);
+        matched = last.matched;
+        usualGapNanos = last.usualGapNanos;
         largeBidNanos = last.largeBidNanos;
+        largeMissedNanos = last.largeMissedNanos;
+    }
+
+    /** Called before the grant is deposited. */
+    void onGrant(Slice slice, long nowNanos) {
+        if (matched && !slice.isWorthTrying()) {
+            // It has been blind to matches since it ran dry.
+            quietSinceNanos = nowNanos;
+        }
+        if (slice.unmetNanos() == 0) {
+            slice.countMisses(MISSES_TO_COUNT);
+        }
     }
 
     /** Sets what the slice wants, and gives back any surplus. */
     void resize(Slice slice, long newlyUsedNanos, long nowNanos) {
-        slice.wantedNanos = EVERYTHING_NANOS;
+        long bid = slice.listing().bidNanos();
+        observe(slice, newlyUsedNanos, nowNanos);
+        long flow = demand.wholeBidsNanos(bid, nowNanos);
+        long target = Math.max(bid, largeBidNanos) + flow + (flow > bid ? CHANCE_BIDS * bid : 0);
+        if (holdsScarceMoney(slice) && nowNanos - quietSinceNanos > LEAST_IDLE_NANOS + IDLE_GAPS * usualGapNanos) {
+            slice.giveBack(Long.MAX_VALUE);
+            slice.countMisses(MISSES_TO_COUNT);
+            matched = false;
+        } else if (slice.unspentNanos() > 2 * target) {
+            slice.giveBack(slice.unspentNanos() - target);
+        }
+        long expected = slice.unspentNanos() + slice.unmetNanos();
+        if (expected < target - target / 4 || expected < bid || expected > 2 * target) {
+            slice.wantedNanos = slice.usedNanos + slice.returnedNanos + target;
+        }
+        if (slice.unmetNanos() > 0) {
+            slice.urgent = matched && (slice.availableNanos() < Math.max(bid, largeBidNanos) || flow > bid);
+        }
     }
 
-    boolean isIdle(Slice slice, long nowNanos) {
-        return recentUse.nanosPerSecond(nowNanos) < Math.max(1, slice.listing().bidNanos());
+    /** Whether time alone could change what the slice should hold. */
+    boolean mayChange(Slice slice, long nowNanos) {
+        return demand.wholeBidsNanos(slice.listing().bidNanos(), nowNanos) > 0
+                || holdsScarceMoney(slice)
+                || largeBidNanos > 0;
+    }
+
+    private void observe(Slice slice, long newlyUsedNanos, long nowNanos) {
+        long bid = Math.max(1, slice.listing().bidNanos());
+        int misses = slice.collectMisses();
+        long seen = newlyUsedNanos + misses * bid;
+        if (seen > 0) {
+            long gap = (nowNanos - quietSinceNanos) / Math.max(1, seen / bid);
+            usualGapNanos = usualGapNanos == 0 ? gap : (usualGapNanos + gap) / 2;
+            quietSinceNanos = nowNanos;
+            matched = true;
+            boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses();
+            demand.add(lostCount ? UNCOUNTED_FACTOR * seen : seen, nowNanos);
+        }
+        long largeMiss = slice.collectLargeMiss();
+        if (largeMiss > 0 && largeMiss <= LARGEST_BIDS * bid) {
+            largeBidNanos = Math.max(largeBidNanos, largeMiss);
+            largeMissedNanos = nowNanos;
+        } else if (nowNanos - largeMissedNanos > LARGE_MEMORY_NANOS) {
+            largeBidNanos = 0;
+        }
+    }
+
+    private static boolean holdsScarceMoney(Slice slice) {
+        return slice.listing().scarce() && slice.availableNanos() > 0;
     }
 }

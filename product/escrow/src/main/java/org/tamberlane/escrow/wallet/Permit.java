@@ -41,10 +41,10 @@ public final class Permit {
         return slice != null && slice.listing().revision() == revision && slice.reserve(nanos) ? slice : null;
     }
 
-    /** Whether a campaign has any money here. */
+    /** If not, the caller may pass over the campaign until the wallet's listener names it again. */
     public boolean isFunded(int campaign) {
         Slice slice = slice(campaign);
-        return slice != null && slice.availableNanos() > 0;
+        return slice != null && slice.isWorthTrying();
     }
 
     public boolean isValid(long nowNanos) {

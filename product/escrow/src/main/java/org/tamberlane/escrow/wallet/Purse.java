@@ -13,7 +13,7 @@ import org.tamberlane.escrow.message.Message.Renewal;
 
 /** One lease from one broker, and its slices. */
 final class Purse extends Holder<Slice> {
-    private static final long REVIEW_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
+    private static final long REVIEW_NANOS = 500 * Terms.NANOS_PER_MILLI;
 
     private record Review(Slice slice, long dueNanos) {}
 
@@ -83,8 +83,8 @@ final class Purse extends Holder<Slice> {
     }
 
     @Override
-    protected Slice open(Listing listing) {
-        return new Slice(listing, touchedSlices);
+    protected Slice open(Listing listing, long nowNanos) {
+        return new Slice(listing, touchedSlices, nowNanos);
     }
 
     @Override
@@ -106,32 +106,41 @@ final class Purse extends Holder<Slice> {
             slice.returnedNanos += moreNanos;
             report(slice);
         } else {
+            slice.appetite.onGrant(slice, nowNanos);
             slice.deposit(moreNanos);
-            announceIfFunded(slice);
+            watch(slice, nowNanos);
         }
     }
 
     private void review(Slice slice, long nowNanos) {
         long returnedBefore = slice.returnedNanos;
         long wantedBefore = slice.wantedNanos;
+        boolean urgentBefore = slice.urgent;
         long newlyUsed = slice.collectUsed();
         if (slice.isRecalled()) {
             slice.giveBack(Long.MAX_VALUE);
         } else {
             slice.appetite.resize(slice, newlyUsed, nowNanos);
-            if (!slice.underReview && !slice.appetite.isIdle(slice, nowNanos)) {
-                slice.underReview = true;
-                reviews.addLast(new Review(slice, nowNanos + REVIEW_NANOS));
-            }
-            announceIfFunded(slice);
+            watch(slice, nowNanos);
         }
-        if (newlyUsed > 0 || slice.returnedNanos != returnedBefore || slice.wantedNanos != wantedBefore) {
+        if (newlyUsed > 0
+                || slice.returnedNanos != returnedBefore
+                || slice.wantedNanos != wantedBefore
+                || slice.urgent != urgentBefore) {
             report(slice);
         }
     }
 
+    private void watch(Slice slice, long nowNanos) {
+        if (!slice.underReview && slice.appetite.mayChange(slice, nowNanos)) {
+            slice.underReview = true;
+            reviews.addLast(new Review(slice, nowNanos + REVIEW_NANOS));
+        }
+        announceIfFunded(slice);
+    }
+
     private void announceIfFunded(Slice slice) {
-        if (!slice.isRecalled() && slice.availableNanos() > 0) {
+        if (!slice.isRecalled() && slice.isWorthTrying()) {
             onFunded.accept(slice.campaign);
         }
     }

@@ -19,19 +19,27 @@ public final class Slice extends HeldAccount {
             AtomicIntegerFieldUpdater.newUpdater(Slice.class, "touched");
 
     private final Queue<Slice> touchedSlices;
-    final Appetite appetite = new Appetite();
+    final Appetite appetite;
 
     private volatile long availableNanos;
     private volatile long committedNanos;
     private volatile long largeMissNanos;
     private volatile int touched;
 
+    /** Counted without synchronisation, as an estimate will do. */
+    private int misses;
+
+    private int missesToCount;
+    private int missesCollected;
+
     /** Kept by the purse: whether it is due another look even if untouched. */
     boolean underReview;
 
-    Slice(Listing listing, Queue<Slice> touchedSlices) {
+    Slice(Listing listing, Queue<Slice> touchedSlices, long nowNanos) {
         super(listing);
         this.touchedSlices = touchedSlices;
+        this.appetite = new Appetite(nowNanos);
+        this.missesToCount = Appetite.MISSES_TO_COUNT;
     }
 
     /** The bid's send can no longer be cancelled. */
@@ -63,9 +71,29 @@ public final class Slice extends HeldAccount {
         }
         if (nanos > listing().bidNanos() && nanos > largeMissNanos) {
             largeMissNanos = nanos;
-            touch();
         }
+        misses++;
+        touch();
         return false;
+    }
+
+    /** Whether it has money, or wants to hear of the requests that it can't pay for. */
+    boolean isWorthTrying() {
+        return availableNanos >= listing().bidNanos() || isCountingMisses();
+    }
+
+    boolean isCountingMisses() {
+        return missesToCount - misses > 0;
+    }
+
+    void countMisses(int most) {
+        missesToCount = misses + most;
+    }
+
+    int collectMisses() {
+        int newMisses = misses - missesCollected;
+        missesCollected += newMisses;
+        return Math.max(0, newMisses);
     }
 
     void deposit(long nanos) {

@@ -18,7 +18,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.pacing.PlainPacer;
+import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.ledger.link.Inbound;
@@ -139,7 +139,7 @@ public final class ShardLeader {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
             announcedNanos = System.nanoTime() - ANNOUNCE_NANOS;
             office = books.withBooks(
-                    now -> new Office(term, new Leader(now, settings, new PlainPacer(), brokers, System.nanoTime())));
+                    now -> new Office(term, new Leader(now, settings, new DemandPacer(), brokers, System.nanoTime())));
         } else if (entriesInFlight.get() == 0 && books.awaitsRestore()) {
             var _ = append(term, List.of(new Command.Restore(System.currentTimeMillis())));
         }

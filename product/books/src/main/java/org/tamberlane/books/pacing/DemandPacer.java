@@ -1,0 +1,183 @@
+package org.tamberlane.books.pacing;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.state.BrokerLease;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.LedgerAccount;
+import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Report;
+
+/**
+ * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
+ * times a second its room is divided among the brokers by what they want, urgent wants first. When the budget itself
+ * can't meet an urgent want, it marks the campaign scarce, which brings idle money back.
+ */
+public final class DemandPacer implements Pacer {
+    private static final long DIVIDE_MILLIS = 250;
+
+    /** A want is normally seen as it arrives. This sweep finds those that a lost entry or an earlier leader left. */
+    private static final long SWEEP_MILLIS = 1_000;
+
+    /** A campaign stays scarce this long after its last shortage, unless this many bids come free. */
+    private static final long SCARCE_MILLIS = 10_000;
+
+    private static final int PLENTY_BIDS = 3_000;
+
+    private record Turn(int campaign, long dueMillis) {}
+
+    private final Throttles throttles = new Throttles();
+    private final IntOpenHashSet shortCampaigns = new IntOpenHashSet();
+    private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+    private final Int2LongOpenHashMap lastShortageMillis = new Int2LongOpenHashMap();
+    private final Long2ObjectOpenHashMap<Int2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
+            new Long2ObjectOpenHashMap<>();
+    private final SplittableRandom random = new SplittableRandom(0);
+    private long nextSweepMillis;
+    private boolean firstReview = true;
+    private int liveLeases = 1;
+
+    @Override
+    public List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal) {
+        var shares = sharesByLease.remove(lease.id());
+        List<Allotment> allotments = shares == null ? new ArrayList<>() : new ArrayList<>(shares.values());
+        for (Report report : renewal.reports()) {
+            CampaignBook book = state.campaign(report.campaign());
+            LedgerAccount account = lease.account(report.campaign(), report.generation());
+            long unmet = report.wantedNanos() - (account == null ? 0 : account.grantedNanos);
+            if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
+                continue;
+            }
+            Throttles.Room room = throttles.room(book, state.timeline());
+            long roomNanos = report.urgent() && account != null ? room.urgentNanos() : room.standingNanos();
+            if (unmet <= roomNanos / liveLeases) {
+                allotments.add(allotment(book, report.wantedNanos(), roomNanos));
+            } else {
+                markShort(report.campaign(), state);
+            }
+        }
+        return allotments;
+    }
+
+    @Override
+    public List<Command> review(ShardState state) {
+        long now = state.timeline().ledgerMillis();
+        liveLeases = (int) Math.max(
+                1, state.leases().stream().filter(lease -> !lease.hasEnded()).count());
+        if (now >= nextSweepMillis) {
+            nextSweepMillis = now + SWEEP_MILLIS;
+            sweep(state);
+        }
+        List<Command> marks = new ArrayList<>();
+        while (!turns.isEmpty() && turns.getFirst().dueMillis <= now) {
+            int campaign = turns.removeFirst().campaign;
+            shortCampaigns.remove(campaign);
+            CampaignBook book = state.campaign(campaign);
+            if (book != null && book.listing().open() && divide(book, state, marks)) {
+                markShort(campaign, state);
+            }
+        }
+        return marks;
+    }
+
+    private void sweep(ShardState state) {
+        sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
+        for (BrokerLease lease : state.leases()) {
+            lease.wanting().forEach(account -> markShort(account.campaign, state));
+        }
+        if (firstReview) {
+            firstReview = false;
+            state.campaigns().stream()
+                    .filter(book -> book.listing().scarce())
+                    .forEach(book -> markShort(book.number(), state));
+        }
+    }
+
+    private void markShort(int campaign, ShardState state) {
+        if (shortCampaigns.add(campaign)) {
+            turns.addLast(new Turn(campaign, state.timeline().ledgerMillis() + DIVIDE_MILLIS));
+        }
+    }
+
+    /** Returns whether the campaign needs another turn. */
+    private boolean divide(CampaignBook book, ShardState state, List<Command> marks) {
+        long urgent = 0;
+        long standing = 0;
+        for (LedgerAccount account : book.accounts()) {
+            urgent += unmetNanos(account, true);
+            standing += unmetNanos(account, false);
+        }
+        Throttles.Room room = throttles.room(book, state.timeline());
+        long urgentShares = share(book, true, urgent, room.urgentNanos(), room.urgentNanos());
+        long rest = urgentShares < urgent ? room.standingNanos() - room.urgentNanos() : room.standingNanos() - urgent;
+        share(book, false, standing, rest, room.standingNanos());
+
+        long now = state.timeline().ledgerMillis();
+        long free = book.freeNanos(book.today());
+        long bid = book.terms().bidNanos();
+        boolean scarce = book.listing().scarce();
+        if (urgent > free && (scarce || Throttles.unspentNanos(book) >= bid) && free < PLENTY_BIDS * bid) {
+            lastShortageMillis.put(book.number(), now);
+            scarce = true;
+        } else if (free >= PLENTY_BIDS * bid || now - lastShortageMillis.get(book.number()) >= SCARCE_MILLIS) {
+            scarce = false;
+        }
+        if (scarce != book.listing().scarce()) {
+            marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
+        }
+        return scarce || urgent + standing > 0;
+    }
+
+    /**
+     * Divides an amount among one kind of want, in proportion and in whole bids, and returns how much it gave. The
+     * rounding starts at a random point, so that single bids too go to each broker in proportion.
+     */
+    private long share(CampaignBook book, boolean urgent, long wantedNanos, long amountNanos, long roomNanos) {
+        long bid = Math.max(1, book.terms().bidNanos());
+        if (wantedNanos == 0 || amountNanos < Math.min(bid, wantedNanos)) {
+            return 0;
+        }
+        long bids = amountNanos / bid;
+        double position = random.nextDouble();
+        long given = 0;
+        for (LedgerAccount account : book.accounts()) {
+            long more = unmetNanos(account, urgent);
+            if (amountNanos < wantedNanos) {
+                double next = position + (double) bids * (double) more / (double) wantedNanos;
+                more = Math.min(more, ((long) next - (long) position) * bid);
+                position = next;
+            }
+            if (more > 0) {
+                sharesByLease
+                        .computeIfAbsent(account.lease().id(), id -> new Int2ObjectLinkedOpenHashMap<>())
+                        .put(book.number(), allotment(book, account.grantedNanos + more, roomNanos));
+                given += more;
+            }
+        }
+        return given;
+    }
+
+    /** Capped at the budget, so that a sum of them can't overflow. */
+    private static long unmetNanos(LedgerAccount account, boolean urgent) {
+        return account.isCurrent() && account.urgent == urgent
+                ? Math.min(account.unmetNanos(), account.day().budgetNanos())
+                : 0;
+    }
+
+    private static Allotment allotment(CampaignBook book, long grantedNanos, long roomNanos) {
+        return new Allotment(
+                book.number(),
+                book.listing().generation(),
+                grantedNanos,
+                book.today().committedNanos() + roomNanos);
+    }
+}

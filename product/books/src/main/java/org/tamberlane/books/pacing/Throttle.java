@@ -1,0 +1,112 @@
+package org.tamberlane.books.pacing;
+
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+
+/**
+ * Keeps one {@code even} campaign's charges on its plan, by metering how fast money is leased out. Most leased money
+ * comes back, so the rate is the planned spend divided by the share of bid money that has lately been charged.
+ *
+ * <p>These are estimates, in floating point, of what to propose. The books decide what is granted.
+ */
+final class Throttle {
+    /** A gap to the plan is closed over about this long. */
+    private static final double CORRECTION_MILLIS = 600_000;
+
+    /** It catches up at no more than this over the planned rate. What it missed beyond that is spread over the day. */
+    private static final double CATCH_UP = 0.25;
+
+    private static final double SHARE_MEMORY_MILLIS = 3_600_000;
+    private static final double USUAL_CHARGED_SHARE = 0.05;
+
+    /** The usual share counts for as much as this long of the campaign's own results. */
+    private static final double USUAL_SHARE_MILLIS = 120_000;
+
+    /** Unleased allowance is kept for this long, plus a few bids. */
+    private static final double BUCKET_MILLIS = 4_000;
+
+    private static final int BUCKET_BIDS = 20;
+
+    /** Money that only stands ready is not metered, up to this many bids and this share of the budget. */
+    private static final int STANDING_BIDS = 1_500;
+
+    private static final double STANDING_BUDGET_SHARE = 0.2;
+
+    final Plan plan;
+    final int epochDay;
+    final long version;
+
+    private long updatedMillis;
+    private long leasedOut;
+    private long charged;
+    private long used;
+    private double recentCharged;
+    private double recentUsed;
+    private double planned;
+    private double bucket = Double.MAX_VALUE;
+    private boolean farAhead;
+
+    Throttle(CampaignBook book, Plan plan, long ledgerMillis) {
+        Day day = book.today();
+        this.plan = plan;
+        this.epochDay = day.epochDay();
+        this.version = book.terms().version();
+        this.updatedMillis = ledgerMillis;
+        this.leasedOut = leasedOut(day);
+        this.charged = day.chargedNanos();
+        this.used = day.usedNanos();
+        this.recentCharged = (double) charged;
+        this.recentUsed = (double) used;
+        this.planned = (double) charged;
+    }
+
+    void update(CampaignBook book, long ledgerMillis, long wallMillis) {
+        Day day = book.today();
+        double millis = (double) (ledgerMillis - updatedMillis);
+        double bid = (double) book.terms().bidNanos();
+        double fade = 1 / (1 + millis / SHARE_MEMORY_MILLIS);
+        recentCharged = recentCharged * fade + (double) (day.chargedNanos() - charged);
+        recentUsed = recentUsed * fade + (double) (day.usedNanos() - used);
+        charged = day.chargedNanos();
+        used = day.usedNanos();
+
+        double plannedRate = Math.max(0, (double) targetNanos(book) - planned) * plan.shareOfRestPerMilli(wallMillis);
+        double gapLimit = CORRECTION_MILLIS * plannedRate + 2 * bid;
+        planned = Math.min(planned + plannedRate * millis, (double) charged + CATCH_UP * gapLimit);
+        farAhead = (double) charged - planned > gapLimit;
+        double spendRate = plannedRate * Math.max(0, 1 + (planned - (double) charged) / gapLimit);
+        double prior = USUAL_SHARE_MILLIS * plannedRate + bid;
+        double leaseRate =
+                spendRate * Math.max(1, (recentUsed + prior / USUAL_CHARGED_SHARE) / (recentCharged + prior));
+
+        double fewBids = Math.max(bid, Math.min(BUCKET_BIDS * bid, STANDING_BUDGET_SHARE * (double) day.budgetNanos()));
+        bucket += leaseRate * millis - (double) (leasedOut(day) - leasedOut);
+        bucket = Math.clamp(bucket, 0, leaseRate * BUCKET_MILLIS + fewBids);
+        leasedOut = leasedOut(day);
+        updatedMillis = ledgerMillis;
+    }
+
+    /** How much more may be leased to holders that would bid it at once. */
+    long roomNanos() {
+        return (long) bucket;
+    }
+
+    /** How much may be leased and unspent for the sake of holders that only want it ready. */
+    long standingNanos(CampaignBook book) {
+        double byBudget = STANDING_BUDGET_SHARE * (double) book.today().budgetNanos();
+        return farAhead
+                ? 0
+                : (long) Math.min(
+                        byBudget, (double) STANDING_BIDS * (double) book.terms().bidNanos());
+    }
+
+    private static long targetNanos(CampaignBook book) {
+        long chargedBefore = book.lifetimeChargedNanos() - book.today().chargedNanos();
+        return Math.min(book.today().budgetNanos(), book.terms().totalNanos() - chargedBefore);
+    }
+
+    /** All that has been granted and not returned. */
+    private static long leasedOut(Day day) {
+        return day.heldNanos() + day.resolvedNanos() + day.lapsedNanos();
+    }
+}

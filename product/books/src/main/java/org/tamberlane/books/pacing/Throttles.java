@@ -1,0 +1,50 @@
+package org.tamberlane.books.pacing;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.LedgerAccount;
+import org.tamberlane.books.state.Timeline;
+import org.tamberlane.campaign.Campaign;
+
+/** Says how much each campaign may lease now, by its budgets and its pacing. */
+final class Throttles {
+    private static final int MOST_PLANS = 10_000;
+
+    /** What may be leased to urgent wants, and to the others. The first is part of the second. */
+    record Room(long urgentNanos, long standingNanos) {}
+
+    private final Int2ObjectOpenHashMap<Throttle> byCampaign = new Int2ObjectOpenHashMap<>();
+    private final Map<Plan.Schedule, Plan> plans = new HashMap<>();
+
+    Room room(CampaignBook book, Timeline timeline) {
+        long free = book.freeNanos(book.today());
+        if (book.terms().pacing() == Campaign.Pacing.ASAP) {
+            return new Room(free, free);
+        }
+        Throttle throttle = byCampaign.get(book.number());
+        if (throttle == null
+                || throttle.epochDay != book.today().epochDay()
+                || throttle.version != book.terms().version()) {
+            if (plans.size() > MOST_PLANS) {
+                plans.clear();
+            }
+            throttle = new Throttle(
+                    book, plans.computeIfAbsent(Plan.Schedule.of(book), Plan::new), timeline.ledgerMillis());
+            byCampaign.put(book.number(), throttle);
+        }
+        throttle.update(book, timeline.ledgerMillis(), timeline.wallMillis());
+        long standing = throttle.standingNanos(book) - unspentNanos(book);
+        return new Room(Math.min(free, throttle.roomNanos()), Math.min(free, Math.max(throttle.roomNanos(), standing)));
+    }
+
+    /** Leased to live holders, and not known to have been bid. */
+    static long unspentNanos(CampaignBook book) {
+        long unspent = 0;
+        for (LedgerAccount account : book.accounts()) {
+            unspent += account.isCurrent() ? account.leasedNanos() : 0;
+        }
+        return unspent;
+    }
+}
