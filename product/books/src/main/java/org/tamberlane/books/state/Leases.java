@@ -106,11 +106,7 @@ final class Leases implements Grantor<LedgerAccount> {
 
     @Override
     public void reported(
-            Lease<LedgerAccount> lease,
-            LedgerAccount account,
-            long newlyUsedNanos,
-            long newlyReturnedNanos,
-            long unmetBeforeNanos) {
+            Lease<LedgerAccount> lease, LedgerAccount account, long newlyUsedNanos, long newlyReturnedNanos) {
         account.bookReport();
         if (newlyUsedNanos > 0) {
             periods.use(account, lease.newestStampMillis(), newlyUsedNanos);

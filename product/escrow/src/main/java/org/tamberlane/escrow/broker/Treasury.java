@@ -41,6 +41,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
         this.shard = shard;
         this.listings = listings;
         this.repliedNanos = nowNanos - STEADY_NANOS;
+        this.steadySinceNanos = nowNanos;
         listings.all().forEach(listing -> list(listing, nowNanos));
     }
 
@@ -153,8 +154,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     }
 
     @Override
-    public void reported(
-            Lease<Loan> lease, Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos) {
+    public void reported(Lease<Loan> lease, Loan loan, long newlyUsedNanos, long newlyReturnedNanos) {
         Pool pool = loan.pool;
         pool.onReport(loan, newlyUsedNanos, newlyReturnedNanos, nowNanos);
         balance(pool, nowNanos);

@@ -11,8 +11,6 @@ public interface Grantor<A extends Account> {
     /**
      * An account's totals have just changed. The money newly used was spent under {@link Lease#newestStampMillis} at
      * the latest.
-     *
-     * @param unmetBeforeNanos what {@link Account#unmetNanos} was before
      */
-    void reported(Lease<A> lease, A account, long newlyUsedNanos, long newlyReturnedNanos, long unmetBeforeNanos);
+    void reported(Lease<A> lease, A account, long newlyUsedNanos, long newlyReturnedNanos);
 }

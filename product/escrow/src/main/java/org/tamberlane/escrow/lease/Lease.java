@@ -183,10 +183,9 @@ public final class Lease<A extends Account> {
     }
 
     private void update(A account, long usedNanos, long returnedNanos, long wantedNanos, Grantor<A> grantor) {
-        long unmetBefore = account.unmetNanos();
         account.usedNanos += usedNanos;
         account.returnedNanos += returnedNanos;
         account.wantedNanos = wantedNanos;
-        grantor.reported(this, account, usedNanos, returnedNanos, unmetBefore);
+        grantor.reported(this, account, usedNanos, returnedNanos);
     }
 }

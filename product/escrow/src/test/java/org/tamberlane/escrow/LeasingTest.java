@@ -1,0 +1,153 @@
+package org.tamberlane.escrow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.escrow.Rig.BID;
+import static org.tamberlane.escrow.Rig.REVISION;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.wallet.Slice;
+
+class LeasingTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void aBidStandsReadyAndIsRefilled() {
+        assertThat(rig.bid()).isTrue();
+        assertThat(rig.bid()).isFalse();
+        rig.run(500);
+        assertThat(rig.bid()).isTrue();
+        rig.run(6_000);
+        assertThat(rig.usedNanos).isEqualTo(2 * BID);
+    }
+
+    @Test
+    void anOutdatedDefinitionGetsNoMoney() {
+        assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNull();
+    }
+
+    @Test
+    void anImpressionWorthManyBidsIsCoveredNextTime() {
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNull();
+        rig.run(60_000);
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNotNull();
+    }
+
+    @Test
+    void aRecallWhoseFirstRepliesAreLostStillArrives() {
+        rig.lost = hop -> hop.message() instanceof Message.Reply;
+        rig.list(2, false);
+        rig.run(400);
+        rig.lost = hop -> false;
+        rig.run(600);
+        assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
+        assertThat(rig.bid()).isFalse();
+        assertThat(rig.unspentNanos()).isZero();
+        assertThat(rig.usedNanos).isZero();
+    }
+
+    @Test
+    void aReservationIsNeitherUsedNorReturnedUntilItsSendIsDecided() {
+        Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
+        rig.list(2, false);
+        rig.run(6_000);
+        assertThat(rig.unspentNanos()).isEqualTo(BID);
+        slice.cancel(BID);
+        rig.run(1_000);
+        assertThat(rig.unspentNanos()).isZero();
+        assertThat(rig.usedNanos).isZero();
+    }
+
+    @Test
+    void biddingStopsWithinAPermitOfLosingTheLedger() {
+        rig.lost = Rig.Hop::withLedger;
+        rig.run(Terms.PERMIT_MILLIS + 20);
+        assertThat(rig.bid()).isFalse();
+    }
+
+    @Test
+    void aBidderMovesToAnotherBrokerAndBack() {
+        long home = Terms.brokerLease(rig.wallet.permit().lease());
+        rig.lost = hop -> hop.broker().equals("a") && !hop.withLedger();
+        rig.run(1_800);
+        assertThat(rig.bid()).isTrue();
+        assertThat(rig.wallet.broker()).isEqualTo("b");
+        rig.lost = hop -> false;
+        rig.run(10_000);
+        assertThat(Terms.brokerLease(rig.wallet.permit().lease())).isEqualTo(home);
+        assertThat(rig.usedNanos).isEqualTo(BID);
+    }
+
+    @Test
+    void whatASilentBidderHeldCountsAsUsed() {
+        rig.lost = hop -> !hop.withLedger();
+        rig.run(Terms.LEASE_MILLIS + 6_000);
+        assertThat(rig.usedNanos).isEqualTo(BID);
+    }
+
+    @Test
+    void aBiddersLeaseEndsWithItsBrokers() {
+        long first = rig.wallet.permit().lease();
+        rig.lost = Rig.Hop::withLedger;
+        rig.run(Terms.LEASE_MILLIS + 500);
+        rig.lost = hop -> false;
+        rig.run(5_000);
+        assertThat(rig.leases.get(Terms.brokerLease(first)).hasEnded()).isTrue();
+        assertThat(rig.leases
+                        .get(Terms.brokerLease(rig.wallet.permit().lease()))
+                        .hasEnded())
+                .isFalse();
+        assertThat(rig.bid()).isTrue();
+    }
+
+    @Test
+    void aDrainingBrokerHandsOverWithoutAGap() {
+        rig.brokers.get("a").drain(rig.nowNanos);
+        for (int step = 0; step < 200; step++) {
+            rig.run(10);
+            Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
+            assertThat(slice).isNotNull();
+            slice.cancel(BID);
+        }
+        assertThat(rig.brokers.get("a").isDrained()).isTrue();
+        assertThat(rig.usedNanos).isZero();
+    }
+
+    @Test
+    void racingThreadsAreAccountedForExactly() throws InterruptedException {
+        var committed = new AtomicLong();
+        var stop = new AtomicBoolean();
+        List<Thread> threads = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            threads.add(Thread.ofPlatform().start(() -> {
+                for (long turn = 0; !stop.get(); turn++) {
+                    Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
+                    if (slice != null && turn % 3 == 0) {
+                        slice.cancel(BID);
+                    } else if (slice != null) {
+                        committed.addAndGet(BID);
+                        slice.commit(BID);
+                    }
+                }
+            }));
+        }
+        for (int generation = 2; generation < 200 || committed.get() < 100_000 * BID; generation++) {
+            rig.list(generation, true);
+            rig.run(1_500);
+        }
+        stop.set(true);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        rig.wallet.close(rig.nowNanos);
+        rig.brokers.values().forEach(broker -> broker.drain(rig.nowNanos));
+        rig.run(2_000);
+        assertThat(rig.wallet.isClosed()).isTrue();
+        assertThat(rig.usedNanos).isEqualTo(committed.get());
+        assertThat(rig.unspentNanos()).isZero();
+    }
+}

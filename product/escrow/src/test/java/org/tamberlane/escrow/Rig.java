@@ -1,0 +1,159 @@
+package org.tamberlane.escrow;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.escrow.lease.Account;
+import org.tamberlane.escrow.lease.Grantor;
+import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wallet.Wallet;
+
+/** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
+final class Rig implements Grantor<Account>, Wallet.Listener {
+    static final long BID = 1_000;
+    static final long REVISION = 1;
+
+    final Wallet wallet;
+    final Map<String, Broker> brokers = new HashMap<>();
+    final Map<Long, Lease<Account>> leases = new HashMap<>();
+
+    /** Say which messages to or from a broker are lost. */
+    Predicate<Hop> lost = hop -> false;
+
+    /** A monotonic clock may start anywhere. */
+    long nowNanos = -9_000 * Terms.NANOS_PER_MILLI;
+
+    long usedNanos;
+
+    record Hop(String broker, boolean withLedger, Message message) {}
+
+    private final Feed<Listing> listings = new Feed<>();
+    private final Queue<Runnable> inFlight = new ArrayDeque<>();
+    private long ledgerMillis;
+
+    Rig() {
+        var random = new SplittableRandom(1);
+        wallet = new Wallet(
+                0,
+                "bidder",
+                "here",
+                List.of("a", "b"),
+                (name, message) -> carry(
+                        new Hop(name, false, message), () -> brokers.get(name).fromBidder("bidder", message, nowNanos)),
+                this,
+                random,
+                nowNanos);
+        for (String name : List.of("a", "b")) {
+            brokers.put(
+                    name,
+                    new Broker(
+                            name,
+                            "here",
+                            1,
+                            (ledger, message) -> carry(new Hop(name, true, message), () -> answer(name, message)),
+                            (bidder, message) ->
+                                    carry(new Hop(name, false, message), () -> wallet.receive(name, message, nowNanos)),
+                            random,
+                            nowNanos));
+            toBroker(name, new Message.Leads(0, 1));
+        }
+        list(1, true);
+        // Long enough to settle on the first broker, whichever answered first.
+        run(5_000);
+    }
+
+    void list(int generation, boolean open) {
+        listings.add(new Listing(listings.lastSequence() + 1, 0, generation, 0, open, REVISION, BID, false));
+    }
+
+    void run(long millis) {
+        for (long left = millis; left > 0; left -= 10) {
+            nowNanos += 10 * Terms.NANOS_PER_MILLI;
+            ledgerMillis += 10;
+            for (int due = inFlight.size(); due > 0; due--) {
+                inFlight.remove().run();
+            }
+            brokers.values().forEach(broker -> broker.tick(nowNanos));
+            wallet.tick(nowNanos);
+            leases.values().stream()
+                    .filter(lease -> lease.isOverdue(ledgerMillis))
+                    .forEach(lease -> lease.expire(this));
+        }
+    }
+
+    boolean bid() {
+        var permit = wallet.permit();
+        var slice = permit.isValid(nowNanos) ? permit.reserve(0, REVISION, BID) : null;
+        if (slice != null) {
+            slice.commit(BID);
+        }
+        return slice != null;
+    }
+
+    long unspentNanos() {
+        return leases.values().stream()
+                .flatMap(lease -> lease.accounts().stream())
+                .mapToLong(Account::unspentNanos)
+                .sum();
+    }
+
+    @Override
+    public Account open(Lease<Account> lease, int campaign, int generation) {
+        return generation == listings.get(campaign).generation() ? new Account(campaign, generation) : null;
+    }
+
+    @Override
+    public void reported(Lease<Account> lease, Account account, long newlyUsedNanos, long newlyReturnedNanos) {
+        usedNanos += newlyUsedNanos;
+        if (account.unmetNanos() > 0 && account.generation == listings.get(0).generation()) {
+            lease.grant(account, account.unmetNanos());
+        }
+    }
+
+    @Override
+    public void defined(List<Definition> definitions) {}
+
+    @Override
+    public void funded(int campaign) {}
+
+    private void answer(String broker, Message message) {
+        if (message instanceof Message.Open open) {
+            long id = leases.size() + 1L;
+            leases.put(id, new Lease<>(id, ledgerMillis));
+            toBroker(broker, new Message.Opened(0, open.nonce(), id));
+        } else if (message instanceof Message.Renewal renewal) {
+            Lease<Account> lease = leases.get(renewal.lease());
+            toBroker(
+                    broker,
+                    lease.renew(renewal, ledgerMillis, this) == Lease.Outcome.ENDED
+                            ? new Message.Ended(0, lease.id())
+                            : lease.reply(
+                                    renewal,
+                                    Long.MAX_VALUE,
+                                    ledgerMillis + Terms.PERMIT_MILLIS,
+                                    false,
+                                    Stops.NONE,
+                                    listings));
+        }
+    }
+
+    private void toBroker(String broker, Message message) {
+        carry(new Hop(broker, true, message), () -> brokers.get(broker).fromLedger("ledger", message, nowNanos));
+    }
+
+    private void carry(Hop hop, Runnable delivery) {
+        if (!lost.test(hop)) {
+            inFlight.add(delivery);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.tamberlane.escrow.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Stops;
+
+class WireTest {
+    static List<Message> messages() {
+        var bid = new Bid(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, "exchange", "créative", "request", "imp");
+        return List.of(
+                new Message.Open(1, -2, "holder", "region"),
+                new Message.Opened(1, Long.MIN_VALUE, 3),
+                new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true))),
+                new Message.Reply(
+                        1,
+                        2,
+                        3,
+                        4,
+                        5,
+                        true,
+                        new Stops(false, List.of("a"), List.of("b")),
+                        List.of(new Grant(6, 7, 8)),
+                        List.of(new Listing(9, 10, 11, 12, false, 13, 14, true))),
+                new Message.Ended(1, 2),
+                new Message.FetchDefinitions(1, 2),
+                new Message.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),
+                new Message.Notices(1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13))),
+                new Message.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
+                new Message.Leads(1, 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("messages")
+    void comesBackTheSame(Message message) {
+        assertThat(Wire.decode(Wire.encode(message))).usingRecursiveComparison().isEqualTo(message);
+    }
+
+    @ParameterizedTest
+    @MethodSource("messages")
+    void isRefusedWhenCutShortOrExtended(Message message) {
+        byte[] bytes = Wire.encode(message);
+        for (int length = 0; length <= bytes.length + 1; length++) {
+            if (length != bytes.length) {
+                byte[] damaged = Arrays.copyOf(bytes, length);
+                assertThatThrownBy(() -> Wire.decode(damaged)).isInstanceOf(MalformedException.class);
+            }
+        }
+    }
+
+    @Test
+    void anotherVersionIsRefusedByName() {
+        assertThatThrownBy(() -> Wire.decode(new byte[] {2, 0, 9, 1})).hasMessageContaining("message format 2");
+    }
+}
