@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.IndexedCampaign;
-import org.tamberlane.auction.json.ByteCursor;
-import org.tamberlane.auction.json.JacksonCursor;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.json.Text;
@@ -32,8 +30,7 @@ public final class Auctioneer<T> {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
     public static final int MAX_IMPS = Limits.IMPS;
 
-    private final RequestReader reader =
-            new RequestReader(Boolean.getBoolean("tamberlane.jackson") ? JacksonCursor::new : ByteCursor::new);
+    private final RequestReader reader = new RequestReader();
     private final BidRequest request = reader.request();
     private final Opportunity opportunity = new Opportunity(request);
     private final Fit fit = new Fit();

@@ -120,6 +120,11 @@ class RequestReadingTest {
     }
 
     @Test
+    void halfASurrogatePairInANameIsJustAnUnknownField() {
+        assertThat(market.answer(BANNER_IMP, "'\\ude00':1")).isEqualTo("c");
+    }
+
+    @Test
     void latinOneIsToleratedExceptInIds() {
         String request =
                 Market.request(BANNER_IMP, "'device':{'ua':'é','os':'é'}").replace('\'', '"');

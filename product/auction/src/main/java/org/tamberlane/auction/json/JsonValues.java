@@ -16,13 +16,9 @@ public final class JsonValues {
     private static final int BEFORE_LONE_VALUE = 1;
     private static final int AFTER_LONE_VALUE = 2;
 
-    private final JsonCursor cursor;
+    private final JsonCursor cursor = new JsonCursor();
     private long openLists;
     private boolean doubt;
-
-    public JsonValues(JsonCursor cursor) {
-        this.cursor = cursor;
-    }
 
     public void open(byte[] bytes, int offset, int length) {
         openLists = 0;

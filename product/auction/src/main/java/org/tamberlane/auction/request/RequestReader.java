@@ -1,20 +1,13 @@
 package org.tamberlane.auction.request;
 
-import java.util.function.Supplier;
-import org.tamberlane.auction.json.JsonCursor;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.MalformedRequest;
 
 /** Reads bodies into one reused {@link BidRequest}. Belongs to one thread. */
 public final class RequestReader {
     private final BidRequest request = new BidRequest();
-    private final JsonValues body;
-    private final JsonValues embedded;
-
-    public RequestReader(Supplier<JsonCursor> cursors) {
-        body = new JsonValues(cursors.get());
-        embedded = new JsonValues(cursors.get());
-    }
+    private final JsonValues body = new JsonValues();
+    private final JsonValues embedded = new JsonValues();
 
     /** What was last read. It does not refer to the body's bytes. */
     public BidRequest request() {
