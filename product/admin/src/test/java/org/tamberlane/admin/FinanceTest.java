@@ -111,6 +111,18 @@ class FinanceTest extends ApiTest {
     }
 
     @Test
+    void aLongDownloadKeepsTheLogsOrderUnderOneHeader() {
+        IntStream.range(0, 7_500).forEach(_ -> win("c0", "long", 1));
+        List<String> lines =
+                api.get("/v1/wins?exchange=long&format=csv").body().lines().toList();
+        assertThat(lines.getFirst()).startsWith("bid_id,");
+        assertThat(lines.stream().filter(line -> line.contains(",long,")).map(line -> line.split("[-,]")[3]))
+                .containsExactlyElementsOf(IntStream.range(WINS, WINS + 7_500)
+                        .mapToObj(i -> Long.toString(i, 36))
+                        .toList());
+    }
+
+    @Test
     void winsAreFilteredByCampaignExchangeDayAndTime() {
         List<String> expected = api.get("/v1/wins").lines().stream()
                 .filter(win -> win.get("campaign").asText().equals("c1")

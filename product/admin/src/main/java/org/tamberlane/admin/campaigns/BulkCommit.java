@@ -19,7 +19,7 @@ import org.tamberlane.campaign.file.Row;
 final class BulkCommit {
     private static final int BATCH_BYTES = 512 << 10;
     private static final int BATCH_ROWS = 1_000;
-    private static final int BATCHES_IN_FLIGHT = 8;
+    private static final int BATCHES_IN_FLIGHT = 4;
 
     private final Shards shards;
     private final String actor;

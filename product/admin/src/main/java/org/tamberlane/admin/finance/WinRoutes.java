@@ -1,7 +1,6 @@
 package org.tamberlane.admin.finance;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,7 +12,6 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.WinRow;
-import org.tamberlane.escrow.message.Bid;
 
 /**
  * Downloads the win log, one shard after another. Each line's cursor holds the next row of every shard, so it resumes at
@@ -21,21 +19,6 @@ import org.tamberlane.escrow.message.Bid;
  */
 public record WinRoutes(Shards shards) {
     private static final String CURSOR_FORMAT = "w1_";
-    private static final List<String> COLUMNS = List.of(
-            "bid_id",
-            "campaign",
-            "creative",
-            "day",
-            "exchange",
-            "request_id",
-            "imp_id",
-            "bid_time",
-            "notice_time",
-            "cost",
-            "charged",
-            "written_off",
-            "flags",
-            "cursor");
 
     public List<Route> routes() {
         return List.of(
@@ -48,7 +31,8 @@ public record WinRoutes(Shards shards) {
                 .parsed("after", "the cursor of a line of this ledger's wins", this::parseCursor)
                 .orElseGet(() -> new long[shards.all().size()]);
         shards.catchUp();
-        Table table = call.table(COLUMNS);
+        Table.Format format = call.format().orElse(Table.Format.JSONL);
+        var download = new WinDownload(format, call.reply().stream(format.contentType()));
         for (int i = 0; i < nextRows.length; i++) {
             Shard shard = shards.all().get(i);
             if (!call.query()
@@ -63,28 +47,11 @@ public record WinRoutes(Shards shards) {
             shard.scanWins(nextRows[i], (row, win) -> {
                 nextRows[index] = row + 1;
                 if (wanted.test(win)) {
-                    write(win, table).text(before + (row + 1) + after);
+                    download.add(win, before + (row + 1) + after);
                 }
             });
         }
-        table.finish();
-    }
-
-    private static Table write(WinRow win, Table table) throws IOException {
-        Bid bid = win.bid();
-        return table.text(bid.id())
-                .text(win.campaign())
-                .text(bid.creative())
-                .text(win.day().toString())
-                .text(bid.exchange())
-                .text(bid.requestId())
-                .text(bid.impId())
-                .text(Instant.ofEpochMilli(bid.timeMillis()).toString())
-                .text(Instant.ofEpochMilli(win.notice().timeMillis()).toString())
-                .money(win.costNanos())
-                .money(win.chargedNanos())
-                .money(win.writtenOffNanos())
-                .words(win.flags());
+        download.finish();
     }
 
     private static String join(long[] rows, int from, int to, String form) {

@@ -61,6 +61,6 @@ public record Call(HttpExchange exchange, String actor, String id, Query query, 
     /** Starts an answer of many rows, in JSON Lines unless CSV was asked for. */
     public Table table(List<String> columns) throws IOException {
         Table.Format format = format().orElse(Table.Format.JSONL);
-        return new Table(format, columns, reply.stream(format.contentType()));
+        return new Table(format, columns, reply.stream(format.contentType())).headings();
     }
 }

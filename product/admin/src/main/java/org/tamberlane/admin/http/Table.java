@@ -54,9 +54,14 @@ public final class Table {
         this.csv = format == Format.CSV;
         this.columns = columns.stream().map(SerializedString::new).toArray(SerializedString[]::new);
         this.out = csv ? CSV.createGenerator(stream) : JSON.createGenerator(stream);
-        for (String heading : csv ? columns : List.<String>of()) {
-            text(heading);
+    }
+
+    /** Writes the header row, which only CSV has. */
+    public Table headings() throws IOException {
+        for (int i = 0; csv && i < columns.length; i++) {
+            text(columns[i].getValue());
         }
+        return this;
     }
 
     /** Null is an empty cell. */
