@@ -22,7 +22,7 @@ public interface Buyer<T> {
     /** Appends the bid's id, in ASCII that needs no JSON escaping. */
     void writeBidId(Bid<T> bid, JsonOutput out);
 
-    /** Appends the whole billing URL, price macro included, in ASCII that needs no JSON escaping. */
+    /** Appends the whole billing URL, price macro included, in ASCII that needs no JSON or XML escaping. */
     void writeWinUrl(Bid<T> bid, JsonOutput out);
 
     /** Appends the whole loss URL. Called only for exchanges whose losses are final. */

@@ -23,7 +23,7 @@ class AuctionTest {
         one.answer(BANNER_IMP, "");
         assertThat(one.response()).isEqualTo(Market.json("""
                 {'id':'r','cur':'USD','seatbid':[{'seat':'seat\\'7','bid':[{'id':'b0','impid':'1','price':2.5,'exp':240,
-                 'w':300,'h':250,'burl':'https://n.example/win?t=1&p=${AUCTION_PRICE}','lurl':'https://n.example/loss',
+                 'w':300,'h':250,'burl':'https://n.example/win/1?p=${AUCTION_PRICE}','lurl':'https://n.example/loss',
                  'cid':'c','crid':'cr','adomain':['ads.acme.example'],'cattax':1,'cat':['IAB7-39'],'attr':[4],
                  'language':'en','mtype':1,'adm':'<img src=x>','ext':{'billing_id':5}}]}]}"""));
         assertThat(one.reservedNanos).containsExactly(2_500_000L);

@@ -38,6 +38,7 @@ class FormatTest {
             'w':300,'h':250,'btype':[3]                            | 'banner_type':3          | NO_FUNDED_MATCH
             'w':300,'h':250,'mimes':['image/png']                  |                          | c
             'w':300,'h':250,'mimes':['text/plain']                 |                          | NO_FUNDED_MATCH
+            'w':300,'h':250,'mimes':['image/jpg']                  | 'mimes':['image/jpeg']   | c
             'w':300,'h':250,'mimes':['IMAGE/PNG']                  | 'mimes':['image/png']    | c
             'w':300,'h':250,'mimes':['image/png']  | 'mimes':['image/png','text/javascript']  | NO_FUNDED_MATCH
             """)

@@ -165,7 +165,7 @@ final class Market implements Buyer<String> {
 
     @Override
     public void writeWinUrl(Bid<String> bid, JsonOutput out) {
-        out.raw("https://n.example/win?t=1&p=").raw(exchange.price().macro());
+        out.raw("https://n.example/win/1?p=").raw(exchange.price().macro());
     }
 
     @Override

@@ -97,6 +97,10 @@ class RequestReadingTest {
             assertThat(market.answer(BANNER_IMP, "'" + field + "':" + "[".repeat(64) + "]".repeat(64)))
                     .contains("more than 64 deep");
         }
+        String segments = "'user':{'data':[{'segment':[" + "{'id':1},".repeat(4999) + "%s]}]}";
+        assertThat(market.answer(BANNER_IMP, segments.formatted("{'id':2}"))).isEqualTo("c");
+        assertThat(market.answer(BANNER_IMP, segments.formatted("{'id':2},{'id':3}")))
+                .contains("more than 5000");
         String request = Market.request(BANNER_IMP, "");
         assertThat(market.answer(request.replace("'r'", "'" + "r".repeat(256) + "'")))
                 .isEqualTo("c");

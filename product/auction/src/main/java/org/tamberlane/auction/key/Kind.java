@@ -44,6 +44,9 @@ public enum Kind {
         int from = start(value);
         int to = end(value, from);
         long key = hash(value, from, to);
+        if (this == MIME && value.is("image/jpg")) { // the specifications' own spelling
+            return key("image/jpeg");
+        }
         return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
     }
 

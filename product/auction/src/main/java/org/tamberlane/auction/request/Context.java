@@ -2,6 +2,7 @@ package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
@@ -64,6 +65,9 @@ public final class Context {
     }
 
     void finish() {
+        if (Math.max(segments.size(), categories.size()) > Limits.TARGETED_VALUES) {
+            throw new MalformedRequest("more than " + Limits.TARGETED_VALUES + " segments or content categories");
+        }
         properties.add(siteDomain);
         properties.add(appBundle);
         if (!privacy.allowsSegments()) {

@@ -11,5 +11,8 @@ public final class Limits {
     /** Of any other list of objects in an imp: formats, deals, duration floors, native assets. */
     public static final int OBJECTS_PER_LIST = 1000;
 
+    /** Of user segments, and of content categories with their parents. Each costs a look-up for every imp. */
+    public static final int TARGETED_VALUES = 5000;
+
     private Limits() {}
 }

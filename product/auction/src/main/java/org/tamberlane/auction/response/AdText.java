@@ -1,7 +1,8 @@
 package org.tamberlane.auction.response;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.rules.Declarations;
@@ -10,7 +11,7 @@ import org.tamberlane.campaign.Creative;
 /** The parts of a bid that depend only on the creative, written once when its campaign is indexed. Immutable. */
 public final class AdText {
     /** Markup may hold this where the billing URL belongs, as in a VAST {@code Impression} element. */
-    public static final String BILLING_URL_MACRO = "${TAMBERLANE_BILLING_URL}";
+    private static final Pattern AT_MACRO = Pattern.compile("${TAMBERLANE_BILLING_URL}", Pattern.LITERAL);
 
     public final String creativeId;
 
@@ -18,16 +19,9 @@ public final class AdText {
     final byte[] fields;
 
     /** What follows each billing macro in the markup. The part before the first is the end of {@link #fields}. */
-    final List<AfterMacro> markupRest;
+    final List<byte[]> markupRest;
 
     final @Nullable NativeMarkup nativeMarkup;
-
-    /**
-     * A stretch of escaped markup.
-     *
-     * @param urlIsLiteral whether the macro before it stands where XML and HTML decode no entities
-     */
-    record AfterMacro(boolean urlIsLiteral, byte[] markup) {}
 
     public AdText(String campaignId, Creative creative) {
         creativeId = creative.id();
@@ -45,11 +39,14 @@ public final class AdText {
                 yield "";
             }
         };
-        int macro = markup.indexOf(BILLING_URL_MACRO);
-        fields = out.raw(",\"adm\":\"")
-                .escaped(macro < 0 ? markup : markup.substring(0, macro))
-                .toByteArray();
-        markupRest = splitAtMacros(markup, macro);
+        String[] stretches = AT_MACRO.split(markup, -1);
+        fields = out.raw(",\"adm\":\"").escaped(stretches[0]).toByteArray();
+        markupRest = stretches.length == 1
+                ? List.of()
+                : Stream.of(stretches)
+                        .skip(1)
+                        .map(text -> new JsonOutput().escaped(text).toByteArray())
+                        .toList();
         nativeMarkup = creative.format() instanceof Creative.Native parts ? new NativeMarkup(parts) : null;
     }
 
@@ -81,20 +78,5 @@ public final class AdText {
         out.raw(",\"dur\":").number(media.durationSeconds());
         out.raw(",\"protocol\":").number(media.protocol());
         return media.markup();
-    }
-
-    private static List<AfterMacro> splitAtMacros(String markup, int firstMacro) {
-        List<AfterMacro> parts = new ArrayList<>();
-        int macro = firstMacro;
-        while (macro >= 0) {
-            int from = macro + BILLING_URL_MACRO.length();
-            int next = markup.indexOf(BILLING_URL_MACRO, from);
-            boolean literal = markup.lastIndexOf("<![CDATA[", macro) > markup.lastIndexOf("]]>", macro)
-                    || markup.lastIndexOf("<script", macro) > markup.lastIndexOf("</script", macro);
-            String stretch = markup.substring(from, next < 0 ? markup.length() : next);
-            parts.add(new AfterMacro(literal, new JsonOutput().escaped(stretch).toByteArray()));
-            macro = next;
-        }
-        return List.copyOf(parts);
     }
 }

@@ -89,12 +89,7 @@ public final class ResponseWriter<T> {
     private void writeCreative(AdText ad, Imp imp) {
         out.raw(ad.fields);
         for (int i = 0; i < ad.markupRest.size(); i++) {
-            AdText.AfterMacro part = ad.markupRest.get(i);
-            for (int at = 0; at < winUrl.length(); at++) {
-                char c = (char) winUrl.bytes()[at];
-                out.raw(c).raw(c == '&' && !part.urlIsLiteral() ? "amp;" : "");
-            }
-            out.raw(part.markup());
+            out.raw(winUrl.bytes(), 0, winUrl.length()).raw(ad.markupRest.get(i));
         }
         if (ad.nativeMarkup != null) {
             nativeMarkup.clear();

@@ -16,14 +16,8 @@ final class BannerAd extends Ad {
     private static final int IFRAME_AD = 4;
 
     /** A banner that states no content types goes wherever one of these does. */
-    private static final long[] USUAL_MIMES = Kind.MIME.keys(List.of(
-            "text/html",
-            "image/jpeg",
-            "image/jpg",
-            "image/png",
-            "image/gif",
-            "text/javascript",
-            "application/javascript"));
+    private static final long[] USUAL_MIMES = Kind.MIME.keys(
+            List.of("text/html", "image/jpeg", "image/png", "image/gif", "text/javascript", "application/javascript"));
 
     private final Creative.Size[] sizes;
     private final long[] mimes;
