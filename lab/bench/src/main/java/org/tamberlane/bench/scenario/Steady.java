@@ -85,9 +85,7 @@ final class Steady implements Scenario {
         console.figure(
                 "Generator",
                 "%,.0f requests per CPU-second, not counted",
-                trial.series().total().get(REQUESTS)
-                        * 1e9
-                        / trial.generatorCpu().toNanos());
+                trial.series().total().sent() * 1e9 / trial.generatorCpu().toNanos());
         console.figure(
                 "Floor",
                 "%,.0f answers/CPU-s; %s",

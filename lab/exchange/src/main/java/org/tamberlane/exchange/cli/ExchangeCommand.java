@@ -104,7 +104,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             description = "How long to keep retrying notices at the end. Default: ${DEFAULT-VALUE}")
     private Duration drain;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 25,000 requests a second.")
+    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 15,000 requests a second.")
     private @Nullable Integer threads;
 
     @Option(
@@ -207,7 +207,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
                 total.get(WINS),
                 total.get(WINS_ACKNOWLEDGED),
                 total.winMillis(99),
-                total.get(REQUESTS) * 1e9 / cpu.toNanos());
+                total.sent() * 1e9 / cpu.toNanos());
         if (total.get(REQUESTS) > 0 && total.get(ON_TIME) + total.get(LATE) == 0) {
             throw new UserError("no request got a 200 or 204; are the bidders up, and the URLs and keys right?");
         }

@@ -22,8 +22,14 @@ public final class Text {
         return add(text, 0, text.length());
     }
 
-    public Text add(long number) {
-        return add(Long.toString(number));
+    /** The number must not be negative. */
+    public Text add(int number) {
+        int digits = 1;
+        for (int rest = number / 10; rest > 0; rest /= 10) {
+            digits++;
+        }
+        add("0000000000", 0, digits).patch(length, number);
+        return this;
     }
 
     /** Overwrites the digits that end just before {@code end}. */

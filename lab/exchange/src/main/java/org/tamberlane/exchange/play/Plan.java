@@ -17,7 +17,7 @@ public final class Plan {
     static final int MAX_LANES = 256;
 
     private static final int MAX_GENERATORS = 1_000_000;
-    private static final int RATE_PER_LANE = 25_000;
+    private static final int RATE_PER_LANE = 15_000;
 
     final WorkloadSpec workload;
     final List<Target> targets;

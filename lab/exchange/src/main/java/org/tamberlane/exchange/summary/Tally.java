@@ -75,6 +75,10 @@ public final class Tally {
         return counts[count.ordinal()];
     }
 
+    public long sent() {
+        return get(Count.REQUESTS) - get(Count.NOT_SENT);
+    }
+
     /** 0 where the whole is. */
     public double share(Count part, Count whole) {
         return get(part) / (double) Math.max(1, get(whole));
