@@ -51,7 +51,7 @@ public final class ClusterCommand implements Subcommand {
                 The admin API is at %s, and its token is in %s.
                 Ask for a bid (the answer is 204 until a campaign matches):
 
-                curl -i '%s' -H 'Content-Type: application/json' -d '%s'
+                curl -si '%s' -H 'Content-Type: application/json' -d '%s'
                 """,
                         file.withRole("ledger").getFirst().adminUrl(),
                         cluster.dir().resolve(ClusterFile.NAME),

@@ -1,6 +1,8 @@
 package org.tamberlane.cluster;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
@@ -42,7 +44,8 @@ final class Founder {
                 .findFirst()
                 .orElseThrow(() -> new UserError("the ledger is not on the class path"))
                 .get();
-        if (new CommandLine(ledger).execute("init", "--config", fleetFile.toString(), "--name", name) != 0) {
+        CommandLine quiet = new CommandLine(ledger).setOut(new PrintWriter(Writer.nullWriter()));
+        if (quiet.execute("init", "--config", fleetFile.toString(), "--name", name) != 0) {
             throw new UserError("ledger init failed for " + name);
         }
     }

@@ -87,7 +87,9 @@ public final class LocalCluster implements AutoCloseable {
             if (processOf(node).isPresent()) {
                 return false;
             }
-            long pid = Processes.start(argumentsOf(node), javaOptionsOf(node), logOf(name));
+            String javaOptions = SharedMachine.javaOptions(node.role()) + " "
+                    + launchOf(node).javaOptions();
+            long pid = Processes.start(argumentsOf(node), javaOptions, logOf(name));
             List<ClusterFile.Node> nodes = file.nodes().stream()
                     .map(each -> each.equals(node) ? node.withPid(pid) : each)
                     .toList();
@@ -272,15 +274,6 @@ public final class LocalCluster implements AutoCloseable {
                 new ArrayList<>(List.of(node.role(), "--config", fleetFile().toString(), "--name", node.name()));
         arguments.addAll(launchOf(node).arguments());
         return arguments;
-    }
-
-    /** The nodes share one machine, so none may size its threads and heap as if the machine were its own. */
-    private String javaOptionsOf(ClusterFile.Node node) {
-        int processors = Runtime.getRuntime().availableProcessors();
-        return "-Xms64m -XX:ActiveProcessorCount=" + Math.min(processors, 4)
-                + (processors <= 4 ? " -XX:TieredStopAtLevel=1" : "")
-                + (node.role().equals("bidder") ? " -Xmx4g -XX:SoftMaxHeapSize=768m " : " ")
-                + launchOf(node).javaOptions();
     }
 
     private Plan.Launch launchOf(ClusterFile.Node node) {

@@ -1,5 +1,6 @@
 package org.tamberlane.node;
 
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -40,5 +41,16 @@ final class NodeMetrics {
                 .help("Space left on the disk that holds the data folder.")
                 .callback(gauge -> gauge.call((double) self.dataDir().toFile().getUsableSpace()))
                 .register(registry);
+        Gauge.builder()
+                .name("tamberlane_certificate_expiry_timestamp_seconds")
+                .help("When the certificate that this node started with expires.")
+                .register(registry)
+                .set((double) config.current()
+                        .tls()
+                        .chain()
+                        .getFirst()
+                        .getNotAfter()
+                        .toInstant()
+                        .getEpochSecond());
     }
 }

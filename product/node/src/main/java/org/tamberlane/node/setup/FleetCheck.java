@@ -4,9 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.CertPathValidator;
@@ -77,8 +74,8 @@ final class FleetCheck {
     }
 
     private static void checkTls(TlsFiles tls) {
-        List<X509Certificate> authorities = certificates("tls.ca_file", tls.caFile());
-        List<X509Certificate> chain = certificates("tls.cert_file", tls.certFile());
+        List<X509Certificate> authorities = tls.authorities();
+        List<X509Certificate> chain = tls.chain();
         try {
             PKIXParameters trust = new PKIXParameters(authorities.stream()
                     .map(each -> new TrustAnchor(each, null))
@@ -110,19 +107,5 @@ final class FleetCheck {
         byte[] signed = signature.sign();
         signature.initVerify(identity.certificate().getPublicKey());
         return signature.verify(signed);
-    }
-
-    private static List<X509Certificate> certificates(String setting, Path file) {
-        try (InputStream in = Files.newInputStream(file)) {
-            List<X509Certificate> found = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
-            if (found.isEmpty()) {
-                throw new UserError(setting + ": " + file + " is empty");
-            }
-            return found;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new UserError(setting + ": cannot read " + file + " as PEM certificates", e);
-        }
     }
 }

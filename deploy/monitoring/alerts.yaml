@@ -1,0 +1,77 @@
+# Prometheus alert rules. They expect every node to be scraped under the job "tamberlane".
+# docs/runbook.md says what to do about each.
+groups:
+  - name: tamberlane
+    rules:
+      - alert: NodeDown
+        expr: up{job="tamberlane"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: NodeUnready
+        expr: tamberlane_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} fails its {{ $labels.check }} check; its /readyz says why."
+      - alert: RegionNotBidding
+        expr: max by (region) (tamberlane_ready{check="bids"} * on (instance) group_left (region) tamberlane_node_info) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No bidder in {{ $labels.region }} can bid."
+      - alert: ShardWithoutLeader
+        expr: max by (shard) (tamberlane_ledger_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its campaigns are not bidding."
+      - alert: ReplicaBehind
+        expr: tamberlane_ledger_applied_index < on (shard) group_left () max by (shard) (tamberlane_ledger_committed_index offset 1m)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is over a minute behind on shard {{ $labels.shard }}."
+      - alert: SlowAnswers
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tamberlane_bidder_request_seconds_bucket[2m]))) > 0.015
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 15 ms for more than 1% of its answers."
+      - alert: SheddingRequests
+        expr: >
+          sum by (instance) (rate(tamberlane_bidder_no_bids_total{reason=~"overload|deadline|unsent"}[2m]))
+          / sum by (instance) (rate(tamberlane_bidder_requests_total[2m])) > 0.02
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no time for over 2% of its requests."
+      - alert: WinsWaitingOnDisk
+        expr: tamberlane_bidder_spool_bytes > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds wins that the ledger does not have. Keep its disk."
+      - alert: WinsRefused
+        expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Win notices are being refused as {{ $labels.outcome }}."
+      - alert: ConfigRefused
+        expr: tamberlane_config_refused == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its fleet file, and may not start again with it."
+      - alert: DiskFilling
+        expr: predict_linear(tamberlane_data_dir_free_bytes[1h], 6 * 3600) < 0 or tamberlane_data_dir_free_bytes < 2e9
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within six hours."
+      - alert: CertificateExpiring
+        expr: tamberlane_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

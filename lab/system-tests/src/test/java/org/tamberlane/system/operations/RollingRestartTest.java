@@ -1,0 +1,135 @@
+package org.tamberlane.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.audit.Audit;
+import org.tamberlane.audit.check.Finding.Verdict;
+import org.tamberlane.audit.check.Report;
+import org.tamberlane.audit.check.Rule;
+import org.tamberlane.cluster.LocalCluster;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.exchange.campaigns.AdminClient;
+import org.tamberlane.exchange.campaigns.Campaigns;
+import org.tamberlane.exchange.play.Exchange;
+import org.tamberlane.exchange.play.Phase;
+import org.tamberlane.exchange.play.Plan;
+import org.tamberlane.exchange.play.Target;
+import org.tamberlane.exchange.record.Answer;
+import org.tamberlane.exchange.record.Recording;
+import org.tamberlane.exchange.workload.Workload;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+import org.tamberlane.system.TestCluster;
+
+class RollingRestartTest {
+    private static final int REQUESTS_PER_SECOND = 400;
+    private static final Duration WARM_UP = Duration.ofSeconds(10);
+    private static final Duration STEADY = Duration.ofSeconds(8);
+    private static final Duration BETWEEN_NODES = Duration.ofSeconds(2);
+
+    /** Longer than the test, so that money left with a lease that expired would still be held at its end. */
+    private static final Duration WIN_WINDOW = Duration.ofMinutes(15);
+
+    /** Matches no request, so all that it has on hold is leased out and none of it awaits an outcome. */
+    private static final String IDLE_CAMPAIGN = """
+            {"id": "idle", "advertiser": "acme", "daily_budget": "5000", "pacing": "asap", "bid_cpm": "2", \
+            "targeting": {"properties": ["nowhere.invalid"]}, "creatives": [{"id": "c", "type": "banner", \
+            "sizes": ["300x250"], "markup": "<b>ad</b>", "domain": "acme.example"}]}
+            """;
+
+    @Test
+    void losesNoWinStrandsNoMoneyAndKeepsNineBidsInTen() throws Exception {
+        WorkloadSpec workload = WorkloadSpec.standard(1)
+                .with("campaigns", 2000)
+                .with("win_share", 0.2)
+                .with("max_notice_delay_seconds", 5);
+        try (TestCluster cluster =
+                TestCluster.up("rolling-restart", TestCluster.spec().winWindow(WIN_WINDOW))) {
+            LocalCluster nodes = cluster.nodes();
+            Path record = nodes.dir().resolve("record");
+            AdminClient admin = AdminClient.of(nodes.file());
+            admin.write("POST", "/v1/campaigns", IDLE_CAMPAIGN);
+            new Campaigns(admin).load(new Workload(workload).campaigns());
+            new Campaigns(admin).saveTo(record);
+            Phase load = Phase.of(REQUESTS_PER_SECOND, WIN_WINDOW);
+            long steadyFrom;
+            long rollingFrom;
+            long rollingUntil;
+            try (Exchange exchange =
+                    Exchange.start(new Plan(workload, Target.of(nodes.file()), record, List.of(load)))) {
+                exchange.sleepUntil(WARM_UP);
+                steadyFrom = nowMicros();
+                Thread.sleep(STEADY);
+                assertThat(heldForIdleCampaign(admin)).isPositive();
+
+                rollingFrom = nowMicros();
+                for (ClusterFile.Node node : nodes.file().nodes()) {
+                    restart(nodes, node.name());
+                }
+                rollingUntil = nowMicros();
+                Thread.sleep(STEADY);
+                exchange.stop();
+                exchange.await();
+            }
+
+            Report report = Audit.run(nodes.file(), record);
+            assertThat(report.violated()).as("%s", report).isFalse();
+            assertThat(report.finding(Rule.WINS_CHARGED_ONCE).verdict()).isEqualTo(Verdict.HELD);
+
+            admin.write("PATCH", "/v1/campaigns", "{\"id\": \"idle\", \"status\": \"paused\"}\n");
+            TestCluster.await(
+                    "all leased money to return",
+                    Duration.ofSeconds(30),
+                    () -> heldForIdleCampaign(admin).signum() == 0);
+
+            LongPredicate rolling = due -> due >= rollingFrom && due < rollingUntil;
+            double usual = bidsPerRequest(record, rolling.negate().and(due -> due >= steadyFrom));
+            double kept = bidsPerRequest(record, rolling) / usual;
+            System.out.printf(
+                    "A rolling restart of %d s kept %.1f%% of the bids.%n",
+                    (rollingUntil - rollingFrom) / 1_000_000, 100 * kept);
+            assertThat(usual).isGreaterThan(0.1);
+            assertThat(kept).isGreaterThanOrEqualTo(0.9);
+        }
+    }
+
+    private static void restart(LocalCluster nodes, String name) throws Exception {
+        nodes.stop(name);
+        assertThat(nodes.logOf(name)).content().as("%s drained", name).contains("Node - Stopped");
+        nodes.start(name);
+        nodes.awaitReady(name);
+        Thread.sleep(BETWEEN_NODES);
+    }
+
+    private static BigDecimal heldForIdleCampaign(AdminClient admin) throws IOException {
+        try (InputStream spend = admin.get("/v1/campaigns/idle/spend")) {
+            return new BigDecimal(
+                    new ObjectMapper().readTree(spend).path("held").asText());
+        }
+    }
+
+    /** Over every request that was due, whether or not a bidder was there to take it. */
+    private static double bidsPerRequest(Path record, LongPredicate dueMicros) throws IOException {
+        LongSummaryStatistics bids = new LongSummaryStatistics();
+        Recording.open(record).replay((_, event) -> {
+            if (event instanceof Answer answer && dueMicros.test(answer.dueMicros())) {
+                bids.accept(answer.bids().size());
+            }
+        });
+        return bids.getAverage();
+    }
+
+    private static long nowMicros() {
+        return Instant.now().toEpochMilli() * 1000;
+    }
+}

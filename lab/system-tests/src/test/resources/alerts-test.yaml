@@ -1,0 +1,26 @@
+# For promtool: a fleet that is well for ten minutes, and then has every trouble at once.
+rule_files: [../../../../../deploy/monitoring/alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tamberlane", instance="a"}', values: 1x10 0x20}
+      - {series: 'tamberlane_node_info{instance="b", region="east"}', values: 1x30}
+      - {series: 'tamberlane_ready{instance="b", check="bids"}', values: 1x10 0x20}
+      - {series: 'tamberlane_ledger_leader{instance="l", shard="0"}', values: 1x10 0x20}
+      - {series: 'tamberlane_ledger_committed_index{instance="l", shard="0"}', values: 0+100x30}
+      - {series: 'tamberlane_ledger_applied_index{instance="m", shard="0"}', values: 0+100x10 1000x20}
+      - {series: 'tamberlane_bidder_request_seconds_bucket{instance="b", le="0.005"}', values: 0+100x10 1000x20}
+      - {series: 'tamberlane_bidder_request_seconds_bucket{instance="b", le="0.05"}', values: 0+100x30}
+      - {series: 'tamberlane_bidder_request_seconds_bucket{instance="b", le="+Inf"}', values: 0+100x30}
+      - {series: 'tamberlane_bidder_requests_total{instance="b"}', values: 0+100x30}
+      - {series: 'tamberlane_bidder_no_bids_total{instance="b", reason="overload"}', values: 0x10 0+10x20}
+      - {series: 'tamberlane_bidder_spool_bytes{instance="b"}', values: 0x10 99x20}
+      - {series: 'tamberlane_bidder_notices_total{instance="b", kind="win", outcome="gone"}', values: 0x10 0+1x20}
+      - {series: 'tamberlane_config_refused{instance="b"}', values: 0x10 1x20}
+      - {series: 'tamberlane_data_dir_free_bytes{instance="l"}', values: 90000000000x10 1000x20}
+      - {series: 'tamberlane_certificate_expiry_timestamp_seconds{instance="l"}', values: 2593000x30}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 10m, exp_samples: []}
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 12}]
