@@ -1,0 +1,157 @@
+package org.tamberlane.system.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.system.TestCluster;
+
+/** A campaign's life on real processes, as its manager, finance and the engineer on call see it. */
+class AdminFlowsTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIME_TO_TAKE_HOLD = Duration.ofSeconds(2);
+    private static final String CAMPAIGN = """
+            {"id": "sale", "advertiser": "=acme", "daily_budget": "500", "bid_cpm": "2.50", "pacing": "asap", \
+            "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "acme.example"}]}""";
+    private static final String REQUEST = """
+            {"id": "r", "tmax": 5000, "imp": [{"id": "1", "banner": {"w": 300, "h": 250}}], "site": {"domain": "a.example"}}""";
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    Path dir;
+
+    private TestCluster cluster;
+
+    @Test
+    void aCampaignIsImportedEditedStoppedAndAccountedFor() throws Exception {
+        try (var started = TestCluster.up(
+                "admin-flows", TestCluster.spec().regions(1).rtt("0").shards(2))) {
+            cluster = started;
+            assertThat(importFile(CAMPAIGN).text()).isEqualTo("1 created, 0 updated, 0 unchanged.\n");
+            editInASpreadsheet();
+            financeSeesEachWinOnce();
+            theStopSwitchStopsBidsButNotWins();
+        }
+    }
+
+    private void editInASpreadsheet() throws Exception {
+        String monday = succeed("campaigns", "export", "--format", "csv");
+        assertThat(monday).contains("sale,1,'=acme,active,500.00,,2.50,asap");
+        String edited = "\uFEFFSpring plan\r\n"
+                + monday.replace("500.00", "\"$1,200.00\"").replace("\n", "\r\n");
+
+        assertThat(importFile(edited, "--dry-run").text()).contains("update sale\n  daily_budget: 500.00 -> 1200.00\n");
+        TestCluster.Output invalid = importFile(edited.replace("asap", "fast"));
+        assertThat(invalid.exitCode()).isEqualTo(1);
+        assertThat(invalid.text()).contains("row 3 (sale), column pacing: pacing must be one of even, asap");
+        assertThat(importFile(edited).text()).isEqualTo("0 created, 1 updated, 0 unchanged.\n");
+
+        TestCluster.Output stale = importFile(monday);
+        assertThat(stale.exitCode()).isEqualTo(1);
+        assertThat(stale.text()).contains("1 row is stale", "row 2 (sale), column version");
+        assertThat(read("/v1/budget-changes"))
+                .extracting(change -> change.get("actor").asText() + " "
+                        + change.get("daily_budget").asText())
+                .containsExactly("admin 500.00", "admin 1200.00");
+    }
+
+    private void financeSeesEachWinOnce() throws Exception {
+        JsonNode first = awaitBid();
+        win(first, "2.00");
+        win(first, "2.00");
+        win(awaitBid(), "3.00");
+
+        List<JsonNode> wins = read("/v1/wins");
+        assertThat(wins)
+                .extracting(win -> win.get("charged").asText() + " "
+                        + win.get("written_off").asText())
+                .containsExactly("0.002 0.00", "0.0025 0.0005");
+        assertThat(wins.getFirst().get("bid_id")).isEqualTo(first.get("id"));
+        assertThat(read("/v1/wins?after=" + wins.getFirst().get("cursor").asText()))
+                .containsExactly(wins.getLast());
+        assertThat(succeed("spend", "--from", "2020-01-01", "--group-by", "exchange"))
+                .containsPattern("TOTAL +0.0045 +0.0005 +2\n");
+    }
+
+    private void theStopSwitchStopsBidsButNotWins() throws Exception {
+        JsonNode beforeStop = awaitBid();
+        assertThat(succeed("bidding", "stop", "--exchange", "default")).contains("Stopped for exchange default.");
+        Thread.sleep(TIME_TO_TAKE_HOLD);
+        for (int i = 0; i < 20; i++) {
+            assertThat(bid("default")).isEmpty();
+        }
+        TestCluster.await(
+                "a bid on the other exchange",
+                PATIENCE,
+                () -> bid("final-losses").isPresent());
+        win(beforeStop, "1");
+        assertThat(succeed("bidding", "start", "--exchange", "default")).isEqualTo("Bidding is on.\n");
+        awaitBid();
+    }
+
+    private TestCluster.Output importFile(String content, String... options) throws Exception {
+        Path file = Files.writeString(dir.resolve("campaigns"), content);
+        var arguments = new ArrayList<>(List.of("campaigns", "import", file.toString()));
+        arguments.addAll(List.of(options));
+        return cluster.tamberlane(arguments.toArray(String[]::new));
+    }
+
+    private String succeed(String... arguments) throws Exception {
+        TestCluster.Output output = cluster.tamberlane(arguments);
+        assertThat(output.exitCode()).as(output.text()).isZero();
+        return output.text();
+    }
+
+    /** Reads at the last ledger node, whereas commands write at the first. */
+    private List<JsonNode> read(String path) throws Exception {
+        var file = cluster.nodes().file();
+        var response = send(HttpRequest.newBuilder(
+                        URI.create(file.withRole("ledger").getLast().adminUrl() + path))
+                .header("Authorization", "Bearer " + file.adminToken()));
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return response.body().lines().map(line -> Json.parse(line, "")).toList();
+    }
+
+    private JsonNode awaitBid() throws Exception {
+        var found = new AtomicReference<JsonNode>();
+        TestCluster.await("a bid", PATIENCE, () -> {
+            bid("default").ifPresent(found::set);
+            return found.get() != null;
+        });
+        return found.get();
+    }
+
+    private Optional<JsonNode> bid(String exchange) throws Exception {
+        String url =
+                cluster.nodes().file().withRole("bidder").getFirst().bidUrls().get(exchange);
+        var response = send(HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(REQUEST)));
+        assertThat(response.statusCode()).isIn(200, 204);
+        return response.statusCode() == 204
+                ? Optional.empty()
+                : Optional.of(Json.parse(response.body(), "").at("/seatbid/0/bid/0"));
+    }
+
+    private void win(JsonNode bid, String cpm) throws Exception {
+        var notice = HttpRequest.newBuilder(URI.create(bid.get("burl").asText().replace("${AUCTION_PRICE}", cpm)));
+        TestCluster.await("the win to be saved", PATIENCE, () -> send(notice).statusCode() == 204);
+    }
+
+    private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+        return http.send(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString());
+    }
+}
