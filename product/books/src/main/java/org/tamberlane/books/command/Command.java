@@ -40,9 +40,6 @@ public sealed interface Command {
     /** Writes campaigns, each on its own merits. The result is {@link Result.Edited}. */
     record Edit(String actor, List<CampaignWrite> writes) implements Command {}
 
-    /** Sets the stop switch. */
-    record SetStops(Stops stops) implements Command {}
-
     /**
      * Stops or resumes bidding in one scope, and leaves the others as they are.
      *

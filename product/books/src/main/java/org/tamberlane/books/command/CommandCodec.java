@@ -8,7 +8,6 @@ import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -26,7 +25,7 @@ public final class CommandCodec {
         RENEW,
         SETTLE,
         EDIT,
-        SET_STOPS,
+
         SWITCH,
         RESTORE,
         MARK_SCARCE
@@ -76,7 +75,7 @@ public final class CommandCodec {
             case Command.Settle settle -> Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices());
             case Command.Edit edit ->
                 out.choice(Type.EDIT).text(edit.actor()).list(edit.writes(), CommandCodec::writeCampaign);
-            case Command.SetStops set -> Parts.writeStops(out.choice(Type.SET_STOPS), set.stops());
+
             case Command.MarkScarce mark ->
                 out.choice(Type.MARK_SCARCE)
                         .number(mark.campaign())
@@ -98,7 +97,7 @@ public final class CommandCodec {
                 new Command.Renew(in.text(), readMessage(in, Renewal.class), in.list(CommandCodec::readAllotment));
             case SETTLE -> new Command.Settle(in.text(), readMessage(in, Notices.class));
             case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign));
-            case SET_STOPS -> new Command.SetStops(Parts.readStops(in));
+
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
             case SWITCH -> new Command.Switch(in.choice(Command.Switch.Scope.values()), in.text(), in.flag());
             case RESTORE -> new Command.Restore(in.amount());

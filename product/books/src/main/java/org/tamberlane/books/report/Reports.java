@@ -102,14 +102,14 @@ public final class Reports {
         String advertiser = book.terms().advertiser();
         LocalDate today = book.today().date();
         NavigableMap<LocalDate, DaySpend> days = new TreeMap<>();
-        if (from.isBefore(today)) {
+        LocalDate keptFrom = today.minusDays(state.timeline().settings().historyDays());
+        LocalDate first = from.isAfter(keptFrom) ? from : keptFrom;
+        if (first.isBefore(today)) {
             // A final day without wins is not stored: its budget is the last one set by then.
-            LocalDate keptFrom = today.minusDays(state.timeline().settings().historyDays());
+
             NavigableMap<LocalDate, Long> budgets = new TreeMap<>();
             book.budgetChanges().forEach(change -> budgets.put(change.day(), change.dailyNanos()));
-            for (LocalDate date = from.isAfter(keptFrom) ? from : keptFrom;
-                    date.isBefore(today) && !date.isAfter(to);
-                    date = date.plusDays(1)) {
+            for (LocalDate date = first; date.isBefore(today) && !date.isAfter(to); date = date.plusDays(1)) {
                 Map.Entry<LocalDate, Long> budget = budgets.floorEntry(date);
                 if (budget != null) {
                     days.put(date, new DaySpend(id, advertiser, date, budget.getValue(), 0, new TreeMap<>(), true));
@@ -134,9 +134,9 @@ public final class Reports {
                             day.totalsByExchange(),
                             isFinal));
         }
-        return from.isAfter(to)
+        return first.isAfter(to)
                 ? List.of()
-                : List.copyOf(days.subMap(from, true, to, true).values());
+                : List.copyOf(days.subMap(first, true, to, true).values());
     }
 
     private static Standing standing(CampaignBook book) {

@@ -81,10 +81,7 @@ public final class ShardState {
                 catalogue.markScarce(mark);
                 yield Result.DONE;
             }
-            case Command.SetStops set -> {
-                stops = set.stops();
-                yield Result.DONE;
-            }
+
             case Command.Switch flip -> {
                 stops = flip.applyTo(stops);
                 yield Result.DONE;

@@ -1,0 +1,119 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.leader.Leader;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+
+class LeaderTest {
+    private static final long MILLI = 1_000_000;
+
+    private final Story story = new Story(10);
+    private final List<Message> sent = new ArrayList<>();
+    private long now = -5_000 * MILLI;
+    private final Leader leader = new Leader(
+            story.books, BooksSettings.DEFAULT, (_, _, _) -> List.of(), (_, message) -> sent.add(message), now);
+
+    private List<Command> pollFor(long millis, boolean committing) {
+        List<Command> proposed = new ArrayList<>();
+        for (long i = 0; i < millis / 10; i++) {
+            now += 10 * MILLI;
+            List<Command> entry = leader.poll(now);
+            proposed.addAll(entry);
+            if (committing) {
+                leader.applied(story.books.apply(entry, _ -> {}));
+            }
+        }
+        return proposed;
+    }
+
+    private long ledgerMillis() {
+        return story.books.state().timeline().ledgerMillis();
+    }
+
+    @Test
+    void ledgerTimeKeepsUpWithTheLeadersClock() {
+        pollFor(60_000, true);
+
+        assertThat(ledgerMillis()).isEqualTo(60_000);
+    }
+
+    @Test
+    void ledgerTimeStandsStillWhileNothingCommits() {
+        List<Command> backlog = pollFor(600_000, false);
+
+        story.books.apply(backlog, _ -> {});
+
+        assertThat(ledgerMillis()).as("one step").isEqualTo(100);
+    }
+
+    @Test
+    void aFrozenLeaderTakesOneCappedStep() {
+        now += 90_000 * MILLI;
+
+        pollFor(10, true);
+
+        assertThat(ledgerMillis()).isEqualTo(Command.Step.LONGEST_MILLIS);
+    }
+
+    @Test
+    void ledgerTimeResumesAfterALostEntry() {
+        pollFor(100, false);
+
+        pollFor(5_000, true);
+
+        assertThat(ledgerMillis()).isBetween(3_000L, 5_000L);
+    }
+
+    @Test
+    void onlyALeasesNewestRenewalIsLoggedAndItIsAnsweredOnceCommitted() {
+        long lease = story.holder().lease;
+        for (long sequence : List.of(1L, 3L, 2L)) {
+            leader.receive("broker", new Renewal(0, lease, sequence, 0, 0, false, List.of()));
+        }
+
+        List<Command> entry = pollFor(10, false);
+        assertThat(sent).isEmpty();
+        leader.applied(story.books.apply(entry, _ -> {}));
+
+        assertThat(sent).singleElement().matches(message -> ((Reply) message).sequence() == 3);
+    }
+
+    @Test
+    void lossesAreShedBeforeWins() {
+        Bid bid = story.holder().want(1).bid();
+        var losses = new Notices(0, 1, Collections.nCopies(10_000, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0)));
+        for (int i = 0; i < 100; i++) {
+            leader.receive("broker", losses);
+        }
+        leader.receive("broker", new Notices(0, 2, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0))));
+
+        pollFor(1_000, true);
+
+        assertThat(sent).hasSizeLessThan(10).last().isEqualTo(new Receipts(0, 2, List.of(Receipt.SAVED)));
+    }
+
+    @Test
+    void itsSettingsReachTheBooksThroughTheLog() {
+        var settings = new BooksSettings(Duration.ofSeconds(5), Duration.ofMinutes(2));
+
+        story.books.apply(
+                new Leader(story.books, settings, (_, _, _) -> List.of(), (_, _) -> {}, now).poll(now + 100 * MILLI),
+                _ -> {});
+
+        assertThat(story.books.state().timeline().settings()).isEqualTo(settings);
+    }
+}

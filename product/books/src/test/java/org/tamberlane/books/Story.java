@@ -1,0 +1,242 @@
+package org.tamberlane.books;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.ResultCodec;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.Message.Opened;
+import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.Report;
+
+/** Books with one-dollar bids, driven a command at a time. Amounts are in whole dollars. */
+final class Story {
+    static final long DOLLAR = 1_000_000_000;
+    static final String ID = "sale";
+    static final List<String> REPLICAS = List.of("a", "b", "c", "d", "e");
+
+    /** From a bid's permit to the latest closing of its period. */
+    static final long UNTIL_CLOSED = 1_500 + 5_000 + 300_000 + 15_000;
+
+    final List<WinRow> wins = new ArrayList<>();
+    Books books = new Books();
+    private long nextBid;
+
+    Story() {
+        wall("2027-01-04T12:00:00Z");
+    }
+
+    Story(long dailyDollars) {
+        this();
+        put(campaign(dailyDollars));
+    }
+
+    static Campaign campaign(long dailyDollars) {
+        return campaign(ID, dailyDollars, null, "UTC", null, null);
+    }
+
+    static Campaign campaign(
+            String id,
+            long dailyDollars,
+            @Nullable Long totalDollars,
+            String zone,
+            @Nullable String start,
+            @Nullable String end) {
+        var offer = new Offer(
+                id,
+                new Money(1_000 * DOLLAR),
+                ZoneId.of(zone),
+                start == null ? null : Instant.parse(start),
+                end == null ? null : Instant.parse(end),
+                Targeting.EVERYTHING,
+                List.of());
+        Money total = totalDollars == null ? null : new Money(totalDollars * DOLLAR);
+        return new Campaign(
+                offer,
+                "acme",
+                Campaign.Status.ACTIVE,
+                new Money(dailyDollars * DOLLAR),
+                total,
+                Campaign.Pacing.ASAP,
+                Campaign.UNVERSIONED);
+    }
+
+    /** Every command and result goes through its bytes. */
+    Result apply(Command command) {
+        return ResultCodec.decode(ResultCodec.encode(books.apply(CommandCodec.encode(List.of(command)), wins::add)))
+                .getFirst();
+    }
+
+    WriteOutcome put(Campaign campaign) {
+        return put(campaign, CampaignWrite.ANY_VERSION);
+    }
+
+    WriteOutcome put(Campaign campaign, long basedOnVersion) {
+        return ((Result.Edited) apply(new Command.Edit("dana", List.of(new CampaignWrite(campaign, basedOnVersion)))))
+                .outcomes()
+                .getFirst();
+    }
+
+    void wall(String time) {
+        REPLICAS.forEach(replica -> wall(replica, time));
+    }
+
+    void wall(String replica, String time) {
+        apply(new Command.WallTime(replica, Instant.parse(time).toEpochMilli(), REPLICAS));
+    }
+
+    /** Advances ledger time, while these brokers keep their leases alive. */
+    void pass(long millis, Holder... renewing) {
+        for (long left = millis; left > 0; left -= 1_000) {
+            apply(new Command.Step(books.state().timeline().ledgerMillis(), Math.min(left, 1_000)));
+            Arrays.stream(renewing).forEach(Holder::renew);
+        }
+    }
+
+    Receipt win(Bid bid, double dollars) {
+        return notify(new Notice(Notice.Kind.WIN, bid, Math.round(dollars * DOLLAR), 0));
+    }
+
+    void lose(Bid bid) {
+        notify(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, 0));
+    }
+
+    Receipt notify(Notice notice) {
+        var answer = (Result.Answer) apply(new Command.Settle("broker", new Notices(0, 1, List.of(notice))));
+        return ((Receipts) answer.message()).receipts().getFirst();
+    }
+
+    DaySpend spend() {
+        return books.reports().spend(ID, null).orElseThrow();
+    }
+
+    DaySpend spend(String day) {
+        return books.reports().spend(ID, LocalDate.parse(day)).orElseThrow();
+    }
+
+    double held() {
+        return (double) spend().heldNanos() / DOLLAR;
+    }
+
+    double charged() {
+        return (double) spend().totals().chargedNanos() / DOLLAR;
+    }
+
+    CampaignBook book() {
+        return books.state().campaignsById().get(ID);
+    }
+
+    /** A broker with a new lease and an account of the campaign's current generation. */
+    Holder holder() {
+        var answer = (Result.Answer) apply(new Command.OpenLease("broker", new Open(0, 1, "broker", "east")));
+        return new Holder(((Opened) answer.message()).lease(), book().listing());
+    }
+
+    static byte[] bytes(Snapshot snapshot) {
+        var out = new ByteArrayOutputStream();
+        try {
+            snapshot.writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    /** A broker whose pacer proposes all that it wants, whatever the budget. */
+    final class Holder {
+        final long lease;
+        final Listing listing;
+        long granted;
+        long used;
+        long returned;
+        long wanted;
+
+        /** Whether replies are lost on their way. */
+        boolean deaf;
+
+        private long sequence;
+        private long lastReply;
+        private long listingsSeen;
+        private long stampMillis;
+
+        private Holder(long lease, Listing listing) {
+            this.lease = lease;
+            this.listing = listing;
+        }
+
+        Holder want(long dollars) {
+            wanted = dollars;
+            renew();
+            return this;
+        }
+
+        Message renew() {
+            var report = new Report(
+                    listing.campaign(), listing.generation(), used * DOLLAR, returned * DOLLAR, wanted * DOLLAR, false);
+            var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report));
+            var all = new Allotment(listing.campaign(), listing.generation(), Long.MAX_VALUE, Long.MAX_VALUE);
+            Message answer = ((Result.Answer) apply(new Command.Renew("broker", renewal, List.of(all)))).message();
+            if (answer instanceof Reply reply && !deaf) {
+                lastReply = sequence;
+                stampMillis = reply.stampMillis();
+                reply.grants().forEach(grant -> granted = grant.grantedNanos() / DOLLAR);
+                reply.listings().forEach(each -> listingsSeen = each.sequence());
+            }
+            return answer;
+        }
+
+        /** Sends a bid, which the next renewal reports. */
+        Bid bid() {
+            return bid("default");
+        }
+
+        Bid bid(String exchange) {
+            used++;
+            return new Bid(
+                    0,
+                    listing.campaign(),
+                    listing.generation(),
+                    listing.day(),
+                    Terms.bidderLease(lease, 0),
+                    0,
+                    nextBid++,
+                    stampMillis,
+                    DOLLAR,
+                    1_000_000,
+                    0,
+                    exchange,
+                    "c1",
+                    "r1",
+                    "1");
+        }
+    }
+}
