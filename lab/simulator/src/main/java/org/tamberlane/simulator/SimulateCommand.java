@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Subcommand;
+import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.check.Violation;
 import org.tamberlane.simulator.scenario.Simulation;
@@ -106,7 +107,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                     outcome.seed(),
                     outcome.endMillis(),
                     failure.getMessage());
-            if (!(failure instanceof Violation)) {
+            if (!(failure instanceof Violation || failure instanceof Stall)) {
                 failure.printStackTrace(out);
             }
             out.printf(

@@ -1,9 +1,14 @@
 package org.tamberlane.simulator.check;
 
 import java.time.LocalDate;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.escrow.message.Bid;
 
 /** What the exchange's books say of one campaign: plain sums over single bids, with no leases, totals or periods. */
 final class CampaignModel {
@@ -17,11 +22,20 @@ final class CampaignModel {
         /** The reserved amounts of the bids whose win the exchange could still bill in time. */
         long atRiskNanos;
 
+        /** The same, by the broker's lease that the bids name, so that one's money can't cover for another's. */
+        final Map<Long, Long> atRiskNanosByLease = new TreeMap<>();
+
         /** Charged plus held, as the ledger last showed it. */
         long ledgerCommittedNanos;
 
         long endedMillis = Long.MAX_VALUE;
         boolean wasFinal;
+
+        void risk(Bid bid, long nanos) {
+            atRiskNanos += nanos;
+            atRiskNanosByLease.merge(
+                    bid.brokerLease(), nanos, (before, more) -> before + more == 0 ? null : before + more);
+        }
     }
 
     final String id;
@@ -75,6 +89,10 @@ final class CampaignModel {
             throw new Violation("%s never opened %s", id, LocalDate.ofEpochDay(epochDay));
         }
         return day;
+    }
+
+    CampaignBook book(Books books) {
+        return Objects.requireNonNull(books.state().campaignsById().get(id));
     }
 
     long lifetimeExposureNanos() {

@@ -18,6 +18,7 @@ import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -57,7 +58,9 @@ public final class ExchangeBooks implements Observer {
         }
 
         void release() {
-            day.atRiskNanos -= atRisk ? bid.reservedNanos() : 0;
+            if (atRisk) {
+                day.risk(bid, -bid.reservedNanos());
+            }
             atRisk = false;
         }
     }
@@ -103,7 +106,7 @@ public final class ExchangeBooks implements Observer {
         }
         inWindowByShard.get(bid.shard()).add(entry);
         DayModel day = entry.day;
-        day.atRiskNanos += bid.reservedNanos();
+        day.risk(bid, bid.reservedNanos());
 
         tally.add(Figure.BIDS, 1);
         digest = 31 * digest + world.scheduler().nanos() + bid.lease();
@@ -112,7 +115,7 @@ public final class ExchangeBooks implements Observer {
         checkRecent(campaign.active.millisSinceItAllowed(1, now), id, "status");
         checkRecent(bidding.get(bid.shard()).millisSinceItAllowed(1, now), id, "stop switch");
         checkRecent(Math.max(0, now - day.endedMillis), id, "date");
-        checkCovered(campaign, day);
+        checkCovered(campaign, bid.day(), world.shardOf(id).books());
     }
 
     @Override
@@ -219,7 +222,8 @@ public final class ExchangeBooks implements Observer {
                 || row.costNanos() != notice.costNanos()
                 || !row.campaign().equals(entry.campaign.id)) {
             throw new Violation(
-                    "a win %d ms after its bid (lost first: %b) was booked as %s", ageMillis(entry), entry.lost, row);
+                    "a win %d ms after its bid (lost first: %b) was booked as %s, charging %d of %d",
+                    ageMillis(entry), entry.lost, row.timing(), row.chargedNanos(), price);
         }
         entry.won = true;
         entry.day.chargedNanos += row.chargedNanos();
@@ -231,7 +235,7 @@ public final class ExchangeBooks implements Observer {
     }
 
     private void compare(CampaignModel campaign, Books books, long now) {
-        CampaignBook book = Objects.requireNonNull(books.state().campaignsById().get(campaign.id));
+        CampaignBook book = campaign.book(books);
         int daysBefore = campaign.days.size();
         campaign.enter(book.today().epochDay(), now);
         tally.add(Figure.MIDNIGHTS, daysBefore > 0 ? campaign.days.size() - daysBefore : 0);
@@ -245,7 +249,7 @@ public final class ExchangeBooks implements Observer {
             checkNoRise(campaign, day.ledgerCommittedNanos, booked.committedNanos(), day.budget);
             day.ledgerCommittedNanos = booked.committedNanos();
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
-            checkCovered(campaign, day);
+            checkCovered(campaign, booked.epochDay(), books);
         }
         checkNoRise(campaign, campaign.ledgerCommittedNanos, book.lifetimeCommittedNanos(), campaign.total);
         campaign.ledgerCommittedNanos = book.lifetimeCommittedNanos();
@@ -261,7 +265,20 @@ public final class ExchangeBooks implements Observer {
         tally.add(Figure.WORST_CUT_MILLIS, sinceAllowedMillis);
     }
 
-    private static void checkCovered(CampaignModel campaign, DayModel day) {
+    private static void checkCovered(CampaignModel campaign, int epochDay, Books books) {
+        DayModel day = campaign.day(epochDay);
+        day.atRiskNanosByLease.forEach((lease, atRisk) -> {
+            long leaseHolds = 0;
+            for (LedgerAccount account : campaign.book(books).accounts()) {
+                leaseHolds +=
+                        account.lease().id() == lease && account.day().epochDay() == epochDay ? account.heldNanos() : 0;
+            }
+            if (leaseHolds < atRisk) {
+                throw new Violation(
+                        "%s has bids of %d open under lease %d, which holds %d",
+                        campaign.id, atRisk, lease, leaseHolds);
+            }
+        });
         long held = day.ledgerCommittedNanos - day.chargedNanos;
         if (held < day.atRiskNanos) {
             throw new Violation("%s has bids of %d open, but the ledger holds %d", campaign.id, day.atRiskNanos, held);

@@ -31,6 +31,7 @@ final class Faults {
         CUT_NODE,
         CUT_REGION,
         CUT_LINKS,
+        CUT_LEDGER,
         LOSE_QUORUM,
         BAD_WEATHER,
         SLOW_DISK,
@@ -106,6 +107,9 @@ final class Faults {
                         world.nodes().stream().filter(_ -> dice.chance(0.4)).toList();
                 Set<Node> members = new HashSet<>(side);
                 return side + cut(members::contains, millis);
+            }
+            case CUT_LEDGER -> {
+                return "from all brokers" + cut(LedgerNode.class::isInstance, millis);
             }
             case LOSE_QUORUM -> {
                 List<LedgerNode> followers = world.ledgers().stream()

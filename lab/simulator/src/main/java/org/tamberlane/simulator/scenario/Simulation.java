@@ -8,6 +8,7 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.simulator.check.ExchangeBooks;
+import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.TimeChecks;
@@ -137,7 +138,7 @@ public final class Simulation {
                         },
                         RECOVERY_MILLIS);
         if (!recovered) {
-            throw new Violation("%s can't bid for every campaign, %d ms after the faults ended", idle, RECOVERY_MILLIS);
+            throw new Stall(idle + " can't bid for every campaign, " + RECOVERY_MILLIS + " ms after the faults ended");
         }
     }
 
@@ -163,7 +164,7 @@ public final class Simulation {
                         },
                         settings.horizonMillis() + 10_000 + RECOVERY_MILLIS);
         if (!answered) {
-            throw new Violation("%d win notices never got an answer", exchange.unansweredWins());
+            throw new Stall(exchange.unansweredWins() + " win notices never got an answer");
         }
         books.checkReports();
         for (ShardLog shard : world.shards()) {
