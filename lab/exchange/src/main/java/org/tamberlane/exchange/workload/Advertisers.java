@@ -51,8 +51,8 @@ final class Advertisers {
             return draw.hot();
         }
         return switch (index % 20) {
-            case 1, 2, 3, 4, 5 -> draw.broadSmall();
-            case 6, 7, 8 -> draw.singleRegion();
+            case 1, 2, 3, 4, 5, 6 -> draw.broadSmall();
+            case 7, 8, 9 -> draw.singleRegion();
             default -> draw.narrow();
         };
     }
@@ -67,7 +67,7 @@ final class Advertisers {
         blockedProperties = dice.chance(0.3) ? ranked(Market.PROPERTIES, dice.between(1, 30), 1, 5_000) : List.of();
         sizes = sizes(4);
         if (dice.chance(0.95 / narrowing)) {
-            return build(BROAD_SMALL, dice.between(330, 450), dice.zipf(50, 200), dice.zipf(4, 24), false);
+            return build(BROAD_SMALL, dice.between(330, 450), dice.zipf(50, 200), dice.zipf(4, 16), false);
         }
         return build(BROAD_SMALL, dice.between(80, 325), dice.zipf(50, 200), 0, dice.chance(0.3));
     }

@@ -32,7 +32,7 @@ class WorkloadTest {
             RequestBody.write(1, "id", request, text.clear());
             checksum.update((text + " " + STANDARD.outcome(request.stream(), request.number(), 0)).getBytes(UTF_8));
         }
-        assertThat(checksum.getValue()).isEqualTo(3_796_230_153L);
+        assertThat(checksum.getValue()).isEqualTo(1711826538L);
     }
 
     @Test
