@@ -15,6 +15,12 @@
       <artifactId>tamberlane-exchange</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only for the pacing plan, which the reference follows too. No verdict depends on it. -->
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-books</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>

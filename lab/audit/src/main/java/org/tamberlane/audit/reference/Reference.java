@@ -1,7 +1,9 @@
 package org.tamberlane.audit.reference;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.record.RecordFolder;
 import org.tamberlane.audit.witness.Event.Edit;
@@ -23,12 +26,12 @@ import org.tamberlane.exchange.workload.Workload;
 /**
  * Answers a record's requests again from a {@link CentralCounter}, with the same auctions, notices and edits.
  *
- * <p>An {@code even} campaign bids while its expected spend is under a straight line from the run's start to the end
- * of its day. The whole run counts as one day.
+ * <p>An {@code even} campaign bids while its expected spend is within its {@link Pace}. The whole run counts as one day.
  */
 public final class Reference {
     private final RecordFolder record;
     private final long windowNanos;
+
     /** Dearest first, so that the first to qualify wins. */
     private final List<Terms> campaigns;
 
@@ -38,8 +41,10 @@ public final class Reference {
     private final Queue<Edit> edits;
     private final long[] prices;
     private final boolean[] active;
-    /** Nano-dollars a nanosecond; infinite for a campaign that is not paced. */
-    private final double[] paces;
+    private final long[] budgetsLeft;
+    private final long[] sizes;
+    /** Null for a campaign that is not paced. */
+    private final @Nullable Pace[] paces;
 
     private final boolean[] refused;
     private final long[] referenceBids;
@@ -48,6 +53,7 @@ public final class Reference {
 
     private Reference(RecordFolder record, long windowNanos) {
         this.record = record;
+
         this.windowNanos = windowNanos;
         campaigns = record.campaignsById().values().stream()
                 .sorted(Comparator.comparingLong(Terms::bidCost).reversed().thenComparing(Terms::id))
@@ -58,16 +64,26 @@ public final class Reference {
         counter = new CentralCounter(new long[count]);
         prices = campaigns.stream().mapToLong(Terms::bidCost).toArray();
         active = new boolean[count];
-        paces = new double[count];
+        budgetsLeft = new long[count];
         refused = new boolean[count];
         referenceBids = new long[count];
         bids = new long[count];
         spend = new long[count];
+        sizes = new long[count];
+        paces = new Pace[count];
+        Map<ZoneId, Pace> pacesByZone = new HashMap<>();
         placesById.defaultReturnValue(-1);
         for (int place = 0; place < count; place++) {
-            placesById.put(campaigns.get(place).id(), place);
-            active[place] = campaigns.get(place).active();
-            setBudget(place, campaigns.get(place).dailyBudget());
+            Terms campaign = campaigns.get(place);
+            placesById.put(campaign.id(), place);
+            active[place] = campaign.active();
+            for (Terms.Creative creative : campaign.creativesById().values()) {
+                sizes[place] |= bitsOf(creative.sizes());
+            }
+            if (campaign.even()) {
+                paces[place] = pacesByZone.computeIfAbsent(campaign.zone(), _ -> new Pace(campaign, record.start()));
+            }
+            setBudget(place, campaign.dailyBudget());
         }
     }
 
@@ -87,10 +103,12 @@ public final class Reference {
             apply(edits.remove());
         }
         counter.advanceTo(now);
+        double winShare = workload.spec().winShare();
         Request request = workload.request(answer.stream(), answer.number());
         for (int slot = 0; slot < request.imps().size(); slot++) {
             Request.Imp imp = request.imps().get(slot);
-            int winner = candidates.first(request, place -> qualifies(place, request, imp, workload, now));
+            long sizeBits = bitsOf(imp.sizes());
+            int winner = candidates.first(request, place -> qualifies(place, request, imp, sizeBits, winShare, now));
             if (winner != Candidates.NONE) {
                 Outcome outcome = workload.outcome(answer.stream(), answer.number(), slot);
                 boolean notified = outcome.won() || request.finalLosses();
@@ -110,9 +128,16 @@ public final class Reference {
         }
     }
 
-    private boolean qualifies(int place, Request request, Request.Imp imp, Workload workload, long now) {
+    /** Most candidates fail, so the tests that read only arrays come first. */
+    private boolean qualifies(int place, Request request, Request.Imp imp, long sizeBits, double winShare, long now) {
         boolean covered = counter.covers(place, prices[place]);
-        if ((!covered && refused[place]) || !active[place]) {
+        if ((!covered && refused[place])
+                || (sizes[place] & sizeBits) == 0
+                || prices[place] < imp.floorNanos()
+                || !active[place]) {
+            return false;
+        }
+        if (covered && aheadOfPlan(place, winShare, now)) {
             return false;
         }
         Terms campaign = campaigns.get(place);
@@ -120,8 +145,23 @@ public final class Reference {
             return false;
         }
         refused[place] |= !covered;
-        double expectedSpend = counter.chargedToday(place) + workload.spec().winShare() * counter.heldToday(place);
-        return covered && expectedSpend <= prices[place] + paces[place] * Math.max(1, now - record.start());
+        return covered;
+    }
+
+    private boolean aheadOfPlan(int place, double winShare, long now) {
+        Pace pace = paces[place];
+        return pace != null
+                && counter.chargedToday(place) + winShare * counter.heldToday(place)
+                        > prices[place] + budgetsLeft[place] * pace.shareSpentBy(now);
+    }
+
+    /** Sets of sizes whose bits are disjoint have no size in common. */
+    private static long bitsOf(Iterable<String> sizes) {
+        long bits = 0;
+        for (String size : sizes) {
+            bits |= 1L << HashCommon.mix(size.hashCode());
+        }
+        return bits;
     }
 
     private void apply(Edit edit) {
@@ -137,9 +177,9 @@ public final class Reference {
     private void setBudget(int place, long dailyBudget) {
         Terms campaign = campaigns.get(place);
         long left = Math.min(dailyBudget, campaign.totalBudget()) - record.chargedAtStart(campaign.id());
-        long dayEnd = campaign.startOfDayNanos(campaign.dayAt(record.start()).plusDays(1));
+
         counter.setBudget(place, left);
-        paces[place] = campaign.even() ? (double) left / (dayEnd - record.start()) : Double.POSITIVE_INFINITY;
+        budgetsLeft[place] = left;
     }
 
     private Delivery delivery() {
