@@ -25,9 +25,12 @@ final class Throttle {
     /** Unleased allowance is kept for this long, plus a few bids. */
     private static final double BUCKET_MILLIS = 4_000;
 
+    /** Longer, as brokers report what was bid only every few seconds. */
+    private static final double USE_BUCKET_MILLIS = 12_000;
+
     private static final int BUCKET_BIDS = 20;
 
-    /** Money that only stands ready is not metered, up to this many bids and this share of the budget. */
+    /** Money that only stands ready is not metered while bidding keeps to the rate, up to this many bids and this share of the budget. */
     private static final int STANDING_BIDS = 1_500;
 
     private static final double STANDING_BUDGET_SHARE = 0.2;
@@ -44,7 +47,9 @@ final class Throttle {
     private double recentUsed;
     private double planned;
     private double bucket = Double.MAX_VALUE;
-    private boolean farAhead;
+
+    /** The same allowance, less what was bid and not what was leased. It may run into debt. */
+    private double useBucket = Double.MAX_VALUE;
 
     Throttle(CampaignBook book, Plan plan, long ledgerMillis) {
         Day day = book.today();
@@ -66,14 +71,14 @@ final class Throttle {
         double bid = (double) book.terms().bidNanos();
         double fade = 1 / (1 + millis / SHARE_MEMORY_MILLIS);
         recentCharged = recentCharged * fade + (double) (day.chargedNanos() - charged);
-        recentUsed = recentUsed * fade + (double) (day.usedNanos() - used);
+        double newlyUsed = (double) (day.usedNanos() - used);
+        recentUsed = recentUsed * fade + newlyUsed;
         charged = day.chargedNanos();
         used = day.usedNanos();
 
         double plannedRate = Math.max(0, (double) targetNanos(book) - planned) * plan.shareOfRestPerMilli(wallMillis);
         double gapLimit = CORRECTION_MILLIS * plannedRate + 2 * bid;
         planned = Math.min(planned + plannedRate * millis, (double) charged + CATCH_UP * gapLimit);
-        farAhead = (double) charged - planned > gapLimit;
         double spendRate = plannedRate * Math.max(0, 1 + (planned - (double) charged) / gapLimit);
         double prior = USUAL_SHARE_MILLIS * plannedRate + bid;
         double leaseRate =
@@ -82,6 +87,8 @@ final class Throttle {
         double fewBids = Math.max(bid, Math.min(BUCKET_BIDS * bid, STANDING_BUDGET_SHARE * (double) day.budgetNanos()));
         bucket += leaseRate * millis - (double) (leasedOut(day) - leasedOut);
         bucket = Math.clamp(bucket, 0, leaseRate * BUCKET_MILLIS + fewBids);
+        useBucket = Math.min(useBucket + leaseRate * millis - newlyUsed, leaseRate * USE_BUCKET_MILLIS + fewBids);
+        useBucket = Math.max(useBucket, -leaseRate * CORRECTION_MILLIS - fewBids);
         leasedOut = leasedOut(day);
         updatedMillis = ledgerMillis;
     }
@@ -94,7 +101,7 @@ final class Throttle {
     /** How much may be leased and unspent for the sake of holders that only want it ready. */
     long standingNanos(CampaignBook book) {
         double byBudget = STANDING_BUDGET_SHARE * (double) book.today().budgetNanos();
-        return farAhead
+        return useBucket < 0
                 ? 0
                 : (long) Math.min(
                         byBudget, (double) STANDING_BIDS * (double) book.terms().bidNanos());
