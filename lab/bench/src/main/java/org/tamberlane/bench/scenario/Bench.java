@@ -20,12 +20,12 @@ public record Bench(Rig rig, WorkloadSpec workload, BenchOptions options, Consol
     static final int WARM_UP_SECONDS = 25;
 
     List<Target> targets() {
-        return Target.of(rig.cluster().file());
+        return options.oneBidder ? oneBidder() : Target.of(rig.cluster().file());
     }
 
     /** Requests go to the first bidder alone; the others still take notices. */
     List<Target> oneBidder() {
-        var targets = new ArrayList<>(targets());
+        var targets = new ArrayList<>(Target.of(rig.cluster().file()));
         targets.subList(1, targets.size()).replaceAll(other -> new Target(other.bidder(), other.address(), Map.of()));
         return targets;
     }

@@ -69,6 +69,9 @@ public final class BenchOptions {
     @Option(names = "--connections", paramLabel = "N", description = "To each bidder. Default: ${DEFAULT-VALUE}")
     int connections = Plan.DEFAULT_CONNECTIONS;
 
+    @Option(names = "--one-bidder", description = "Sends all requests to one bidder, at a quarter of the default rate.")
+    boolean oneBidder;
+
     @Option(names = "--win-window", paramLabel = "D", defaultValue = "10s", description = "Default: ${DEFAULT-VALUE}")
     private Duration winWindow;
 
@@ -129,7 +132,7 @@ public final class BenchOptions {
     }
 
     double rate() {
-        return rateOr(Math.min(100_000, 3_125 * Runtime.getRuntime().availableProcessors()));
+        return rateOr(Math.min(100_000, 3_125 * Runtime.getRuntime().availableProcessors()) / (oneBidder ? 4.0 : 1));
     }
 
     double rateOr(double otherwise) {

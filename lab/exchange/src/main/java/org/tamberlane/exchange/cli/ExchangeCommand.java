@@ -183,8 +183,19 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
         campaigns.saveTo(record);
     }
 
+    /** After Ctrl-C, the record is still complete. */
+    private static void finish(Exchange exchange, PrintWriter out) {
+        exchange.stop();
+        try {
+            exchange.await();
+        } catch (IOException | InterruptedException e) {
+            out.println("The record is incomplete: " + e.getMessage());
+        }
+    }
+
     private int play(Plan plan, PrintWriter out) throws IOException, InterruptedException {
         Exchange exchange = Exchange.start(plan);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(exchange, out)));
         Duration cpu = exchange.await();
         Series series = Series.read(record, exchange.part());
         Files.writeString(Series.file(record, exchange.part()), series.csv(_ -> Map.of()));

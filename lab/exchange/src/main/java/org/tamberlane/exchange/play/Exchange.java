@@ -1,5 +1,6 @@
 package org.tamberlane.exchange.play;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileAlreadyExistsException;
@@ -21,6 +22,8 @@ import org.tamberlane.exchange.workload.Workload;
 public final class Exchange implements AutoCloseable {
     private static final long CONNECTING_MICROS = 1_000_000;
 
+    private static final int SPARE_FILES = 500;
+
     private final Part part;
     private final List<FutureTask<Long>> lanes = new ArrayList<>();
     private volatile boolean stopped;
@@ -34,6 +37,7 @@ public final class Exchange implements AutoCloseable {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new UserError("the exchange needs Linux, whose kernel tells when each answer arrived");
         }
+        requireSockets(plan);
         plan.phases.forEach(phase -> new Routes(plan.targets, phase.avoidedRegions()));
         var _ = new Workload(plan.workload).request(0, 0); // Builds the market's tables before the clock starts.
         var part = new Part(
@@ -87,6 +91,22 @@ public final class Exchange implements AutoCloseable {
     @Override
     public void close() {
         stop();
+    }
+
+    /** Fewer connections than were asked for would make the run easier without a sign. */
+    private static void requireSockets(Plan plan) {
+        long perBidder = plan.connections
+                + plan.phases.stream().mapToLong(Phase::newConnections).sum();
+        long needed = SPARE_FILES
+                + perBidder
+                        * plan.targets.stream()
+                                .filter(target -> !target.bidPaths().isEmpty())
+                                .count();
+        long allowed = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        if (needed > allowed) {
+            throw new UserError("these connections need " + needed + " open files, but `ulimit -n` allows " + allowed);
+        }
     }
 
     private void startLane(Plan plan, EventWriter record) {
