@@ -33,6 +33,8 @@ public final class DemandPacer implements Pacer {
 
     private static final int PLENTY_BIDS = 3_000;
 
+    private static final int LUMP_BIDS = 8;
+
     private record Turn(int campaign, long dueMillis) {}
 
     private final Throttles throttles = new Throttles();
@@ -138,22 +140,23 @@ public final class DemandPacer implements Pacer {
     }
 
     /**
-     * Divides an amount among one kind of want, in proportion and in whole bids, and returns how much it gave. The
-     * rounding starts at a random point, so that single bids too go to each broker in proportion.
+     * Divides an amount among one kind of want, in proportion and in lumps of whole bids, and returns how much it gave. The
+     * rounding starts at a random point, so that single lumps too go to each broker in proportion.
      */
     private long share(CampaignBook book, boolean urgent, long wantedNanos, long amountNanos, long roomNanos) {
         long bid = Math.max(1, book.terms().bidNanos());
         if (wantedNanos == 0 || amountNanos < Math.min(bid, wantedNanos)) {
             return 0;
         }
-        long bids = amountNanos / bid;
+        long lump = Math.clamp(amountNanos / bid, 1, LUMP_BIDS) * bid;
+        long lumps = amountNanos / lump;
         double position = random.nextDouble();
         long given = 0;
         for (LedgerAccount account : book.accounts()) {
             long more = unmetNanos(account, urgent);
             if (amountNanos < wantedNanos) {
-                double next = position + (double) bids * (double) more / (double) wantedNanos;
-                more = Math.min(more, ((long) next - (long) position) * bid);
+                double next = position + (double) lumps * (double) more / (double) wantedNanos;
+                more = Math.min(more, ((long) next - (long) position) * lump);
                 position = next;
             }
             if (more > 0) {

@@ -14,7 +14,7 @@ final class Throttle {
     private static final double CORRECTION_MILLIS = 600_000;
 
     /** It catches up at no more than this over the planned rate. What it missed beyond that is spread over the day. */
-    private static final double CATCH_UP = 0.25;
+    private static final double CATCH_UP = 0.15;
 
     private static final double SHARE_MEMORY_MILLIS = 3_600_000;
     private static final double USUAL_CHARGED_SHARE = 0.05;
@@ -29,6 +29,7 @@ final class Throttle {
     private static final double USE_BUCKET_MILLIS = 12_000;
 
     private static final int BUCKET_BIDS = 20;
+    private static final double LUMP_MILLIS = 1_500;
 
     /** Money that only stands ready is not metered while bidding keeps to the rate, up to this many bids and this share of the budget. */
     private static final int STANDING_BIDS = 1_500;
@@ -46,6 +47,7 @@ final class Throttle {
     private double recentCharged;
     private double recentUsed;
     private double planned;
+    private double lump;
     private double bucket = Double.MAX_VALUE;
 
     /** The same allowance, less what was bid and not what was leased. It may run into debt. */
@@ -89,13 +91,17 @@ final class Throttle {
         bucket = Math.clamp(bucket, 0, leaseRate * BUCKET_MILLIS + fewBids);
         useBucket = Math.min(useBucket + leaseRate * millis - newlyUsed, leaseRate * USE_BUCKET_MILLIS + fewBids);
         useBucket = Math.max(useBucket, -leaseRate * CORRECTION_MILLIS - fewBids);
+        lump = Math.min(fewBids / 2, leaseRate * LUMP_MILLIS);
         leasedOut = leasedOut(day);
         updatedMillis = ledgerMillis;
     }
 
-    /** How much more may be leased to holders that would bid it at once. */
+    /**
+     * How much more may be leased to holders that would bid it at once. It is let out a few bids at a time, since each
+     * grant costs the log the same whatever its size.
+     */
     long roomNanos() {
-        return (long) bucket;
+        return bucket < lump ? 0 : (long) bucket;
     }
 
     /** How much may be leased and unspent for the sake of holders that only want it ready. */

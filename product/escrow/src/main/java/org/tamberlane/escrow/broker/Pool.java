@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.broker;
 
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.lease.RecentUse;
 import org.tamberlane.escrow.message.Listing;
@@ -11,6 +12,7 @@ import org.tamberlane.escrow.message.Listing;
  */
 final class Pool extends HeldAccount {
     private static final int RESERVE_SECONDS = 2;
+    private static final long HELD_BACK_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
     private final LoanQueue urgentLoans = new LoanQueue();
     private final LoanQueue standingLoans = new LoanQueue();
@@ -18,6 +20,9 @@ final class Pool extends HeldAccount {
 
     /** Unspent money in bidders' hands. */
     private long lentNanos;
+
+    /** When it last had all that it wanted. */
+    private long satisfiedNanos;
 
     /** Kept by the treasury: whether it is due another look. */
     boolean underReview;
@@ -64,8 +69,13 @@ final class Pool extends HeldAccount {
         long needed = usedNanos + returnedNanos + lentNanos + unmet;
         long spare = Math.max(wantedNanos, grantedNanos) - needed;
         boolean nowUrgent = urgentLoans.unmetNanos() > 0;
+        if (unmetNanos() == 0) {
+            satisfiedNanos = nowNanos;
+        }
+        // Once the ledger is holding the campaign back, only a much larger want is worth telling it of.
+        long leastSpare = nowNanos - satisfiedNanos > HELD_BACK_NANOS ? -unmetNanos() : reserve / 2;
         boolean reask =
-                spare < reserve / 2 || (unmetNanos() > 0 && (spare > reserve + slack + unmet || nowUrgent != urgent));
+                spare < leastSpare || (unmetNanos() > 0 && (spare > reserve + slack + unmet || nowUrgent != urgent));
         if (surplus || reask) {
             wantedNanos = needed + reserve;
             urgent = nowUrgent;
