@@ -34,8 +34,9 @@ final class Bidder implements Service {
     /** Longer than a notice waits before it is spooled. */
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
-    private static final int REHEARSED_REQUESTS = 20_000;
-    private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(2);
+    private static final int REHEARSED_REQUESTS = 30_000;
+    /** After this, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
+    private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(3);
 
     private final Catalog catalog;
     private final Uplink uplink;
@@ -45,6 +46,7 @@ final class Bidder implements Service {
     private volatile boolean warm;
 
     Bidder(Node<BidderConfig> node) throws IOException {
+        HeapTarget.follow(node.links().thread());
         String region = node.self().region();
         settings = Settings.of(node.fleet(), region);
         node.onReload(fleet -> settings = Settings.of(fleet, region));
@@ -90,8 +92,9 @@ final class Bidder implements Service {
     }
 
     private void rehearse(boolean kernelGuard) {
+        long limitNanos = System.nanoTime() + REHEARSAL_LIMIT.toNanos();
         try {
-            Rehearsal.run(REHEARSED_REQUESTS, REHEARSAL_LIMIT, kernelGuard);
+            Rehearsal.run(REHEARSED_REQUESTS, () -> System.nanoTime() - limitNanos > 0 && isLoaded(), kernelGuard);
         } catch (IOException e) {
             LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
         } finally {
@@ -106,11 +109,15 @@ final class Bidder implements Service {
         if (uplink.shardsWithPermit() == 0) {
             return Optional.of("no permit from the ledger");
         }
-        // Once loaded, it stays ready through edits, and through the outage of some shards.
+        return isLoaded() ? Optional.empty() : Optional.of("loading campaigns");
+    }
+
+    /** Once loaded, it stays so through edits, and through the outage of some shards. */
+    private boolean isLoaded() {
         if (uplink.isUpToDate() && catalog.isIndexed()) {
             loaded = true;
         }
-        return loaded ? Optional.empty() : Optional.of("loading campaigns");
+        return loaded;
     }
 
     private Optional<String> whyNoNotices() {

@@ -9,12 +9,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.ExchangeSettings;
@@ -36,6 +38,7 @@ import org.tamberlane.http.ListenerSettings;
  * Its listener, keys, campaigns, money and metrics are all its own, so nothing that it does can reach the ledger.
  */
 public final class Rehearsal {
+    private static final int CONNECTIONS = 16;
     private static final int CAMPAIGNS = 200;
     private static final int DIFFERENT_REQUESTS = 400;
     private static final int SITES = 150;
@@ -43,39 +46,53 @@ public final class Rehearsal {
     private static final List<String> COUNTRIES = List.of("USA", "CAN", "DEU", "IND");
     private static final List<String> EXCHANGES = List.of("plain", "losses");
 
+    private final byte[] answer = new byte[16 * 1024];
     private final Random random = new Random(1);
     private final String key = UUID.randomUUID().toString();
 
     private Rehearsal() {}
 
-    /** Returns how many of the requests got a bid. It stops early at the time limit. */
-    public static int run(int requests, Duration limit, boolean kernelGuard) throws IOException {
-        return new Rehearsal().play(requests, System.nanoTime() + limit.toNanos(), kernelGuard);
+    /** Returns how many of the requests got a bid. It stops early when {@code enough} says so. */
+    public static int run(int requests, BooleanSupplier enough, boolean kernelGuard) throws IOException {
+        return new Rehearsal().play(requests, enough, kernelGuard);
     }
 
-    private int play(int requests, long endNanos, boolean kernelGuard) throws IOException {
+    private int play(int requests, BooleanSupplier enough, boolean kernelGuard) throws IOException {
         var catalog = new Catalog(1, Runnable::run);
         var money = new PlayMoney(offers(), catalog.listenerFor(0));
         money.step(Stops.NONE);
         List<byte[]> script = requests();
-        while (!money.wallet().permit().isFunded(0) && System.nanoTime() - endNanos < 0) {
-            LockSupport.parkNanos(1_000_000);
-            money.step(Stops.NONE);
-        }
-        var answer = new byte[16 * 1024];
+        List<Socket> sockets = new ArrayList<>();
         int bids = 0;
-        try (HttpListener listener = listen(catalog, money, kernelGuard);
-                var socket = new Socket(
-                        listener.address().getAddress(), listener.address().getPort())) {
-            for (int i = 0; i < requests && System.nanoTime() - endNanos < 0; i++) {
+        try (HttpListener listener = listen(catalog, money, kernelGuard)) {
+            while (sockets.size() < CONNECTIONS) {
+                sockets.add(new Socket(
+                        listener.address().getAddress(), listener.address().getPort()));
+            }
+            while (!money.wallet().permit().isFunded(0) && !enough.getAsBoolean()) {
+                LockSupport.parkNanos(1_000_000);
                 money.step(Stops.NONE);
-                socket.getOutputStream().write(script.get(i % script.size()));
-                // Each answer is one small write, so one read takes it.
-                int length = socket.getInputStream().read(answer);
-                bids += new String(answer, 0, Math.clamp(length, 0, 12), UTF_8).endsWith("200") ? 1 : 0;
+            }
+            for (int sent = 0; sent < requests && !enough.getAsBoolean(); ) {
+                money.step(Stops.NONE);
+                for (Socket socket : sockets) {
+                    socket.getOutputStream().write(script.get(sent++ % script.size()));
+                }
+                for (Socket socket : sockets) {
+                    bids += readAnswer(socket).equals("HTTP/1.1 200") ? 1 : 0;
+                }
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
             }
         }
         return bids;
+    }
+
+    /** Returns its protocol and status. Each answer is one small write, so one read takes it. */
+    private String readAnswer(Socket socket) throws IOException {
+        return new String(answer, 0, Math.clamp(socket.getInputStream().read(answer), 0, 12), UTF_8);
     }
 
     private HttpListener listen(Catalog catalog, PlayMoney money, boolean kernelGuard) throws IOException {
