@@ -107,6 +107,15 @@ public final class ReplicatedLog<R> {
         return guard.pollProgress();
     }
 
+    public long lastIndex() {
+        return division.getRaftLog().getNextIndex() - 1;
+    }
+
+    /** The last entry on this replica's own disk. */
+    public long durableIndex() {
+        return division.getRaftLog().getFlushIndex();
+    }
+
     public LogStatus status() {
         DivisionInfo info = division.getInfo();
         RaftPeerId leader = info.getLeaderId();

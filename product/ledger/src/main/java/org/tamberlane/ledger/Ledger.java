@@ -31,15 +31,12 @@ import org.tamberlane.node.config.LedgerConfig;
 
 /** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
 public final class Ledger implements Service {
-    private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
-
-    private final Node<LedgerConfig> node;
     private final Replica<List<Result>> replica;
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<WallClock> clocks = new ArrayList<>();
+    private final List<Succession> successions = new ArrayList<>();
 
     Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
-        this.node = node;
         LedgerConfig self = node.self();
         DataDir dataDir = new DataDir(self.dataDir());
         dataDir.claim(node.fleet().shards());
@@ -61,6 +58,7 @@ public final class Ledger implements Service {
             leader.start(onFailure);
             var shard = new HostedShard(self.name(), state, log, leader, peers);
             shards.add(shard);
+            successions.add(new Succession(node, state.shard(), log, replica::reachablePeers));
             clocks.add(new WallClock(self.name(), shard));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
@@ -76,46 +74,18 @@ public final class Ledger implements Service {
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */
     @Override
     public void drain() throws IOException {
-        clocks.forEach(WallClock::close);
-        for (HostedShard shard : shards) {
-            handOver(shard);
-        }
+        successions.forEach(Succession::handOver);
         close();
     }
 
     void close() throws IOException {
         clocks.forEach(WallClock::close);
+        successions.forEach(Succession::close);
         for (HostedShard shard : shards) {
             shard.leader().close();
             shard.books().winLog().close();
         }
         replica.close();
-    }
-
-    private void handOver(HostedShard shard) {
-        List<String> reachable = replica.reachablePeers();
-        List<String> members = shard.log().status().members();
-        // A neighbour is as near to the other replicas and to the brokers as this node was.
-        List<LedgerConfig> successors = node.fleet().ledgers().stream()
-                .filter(peer -> reachable.contains(peer.name()) && members.contains(peer.name()))
-                .sorted(Comparator.comparing(
-                        peer -> !peer.region().equals(node.self().region())))
-                .toList();
-        for (LedgerConfig successor : successors) {
-            if (shard.log().leadingTerm().isEmpty()) {
-                return;
-            }
-            try {
-                shard.log().handOver(successor.name());
-                LOG.info("Handed shard {} over to {}", shard.books().shard(), successor.name());
-            } catch (IOException e) {
-                LOG.warn(
-                        "{} did not take over shard {}: {}",
-                        successor.name(),
-                        shard.books().shard(),
-                        e.getMessage());
-            }
-        }
     }
 
     private static ReplicaSettings replicaSettings(FleetConfig fleet, LedgerConfig self, long snapshotEveryBytes) {
