@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.slf4j.Logger;
@@ -116,6 +117,12 @@ public final class Replica<R> implements Closeable {
                 .toList();
     }
 
+    /** Asks a peer now, and says whether its process seems to be gone. Blocks for up to a few seconds. */
+    public boolean isDead(String peer) {
+        Prober prober = probersByPeer.get(peer);
+        return prober != null && prober.refusesCalls();
+    }
+
     @Override
     public void close() throws IOException {
         running = false;
@@ -155,12 +162,14 @@ public final class Replica<R> implements Closeable {
         RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
         ClientId client = ClientId.randomId();
         server.groupManagement(GroupManagementRequest.newAdd(client, server.getId(), 0, group, false));
-        long firstLogged = server.getDivision(folder.groupId()).getRaftLog().getStartIndex();
-        if (firstLogged > machine.getLastAppliedTermIndex().getIndex() + 1) {
+        RaftLog log = server.getDivision(folder.groupId()).getRaftLog();
+        TermIndex lastLogged = log.getLastEntryTermIndex();
+        long saved = machine.getLastAppliedTermIndex().getIndex();
+        // Ratis loads a log that does not meet its snapshot, and then can neither apply nor append.
+        if (lastLogged != null && (log.getStartIndex() > saved + 1 || lastLogged.getIndex() < saved)) {
             server.groupManagement(
                     GroupManagementRequest.newRemove(client, server.getId(), 1, folder.groupId(), false, false));
-            throw new CorruptedFileException(
-                    folder.snapshots().toFile(), "entries before " + firstLogged + " are missing");
+            throw new CorruptedFileException(folder.snapshots().toFile(), "the log does not go on from entry " + saved);
         }
         return machine;
     }

@@ -103,6 +103,20 @@ public final class ReplicatedLog<R> {
         guard.vouch();
     }
 
+    /** Calls an election now, for a leader that is known to be dead. If it is not, that costs a change of leader. */
+    public void standInFor(String leader) throws IOException {
+        guard.standInFor(RaftPeerId.valueOf(leader));
+    }
+
+    /** How long ago this replica last heard from a leader. */
+    public Duration leaderSilence() {
+        return guard.leaderSilence();
+    }
+
+    public boolean isReplaying() {
+        return guard.isReplaying();
+    }
+
     public String pollProgress() {
         return guard.pollProgress();
     }

@@ -49,6 +49,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private long bytesSinceSnapshot;
     private @Nullable Thread snapshotWriter;
     private volatile boolean installing;
+    private volatile long restedNanos = System.nanoTime();
 
     ShardMachine(ReplicatedState<R> state, ShardFolder folder, long snapshotEveryBytes, Consumer<Throwable> onFailure) {
         this.state = state;
@@ -182,7 +183,9 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private void maybeSnapshot(int appliedBytes) {
         bytesSinceSnapshot += appliedBytes;
-        if (bytesSinceSnapshot >= snapshotEveryBytes && (snapshotWriter == null || !snapshotWriter.isAlive())) {
+        if (bytesSinceSnapshot >= snapshotEveryBytes
+                && (snapshotWriter == null || !snapshotWriter.isAlive())
+                && System.nanoTime() - restedNanos >= 0) {
             bytesSinceSnapshot = 0;
             TermIndex through = getLastAppliedTermIndex();
             ReplicatedState.Snapshot snapshot = state.beginSnapshot();
@@ -192,7 +195,10 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private void save(ReplicatedState.Snapshot snapshot, TermIndex through) {
         try {
+            long startNanos = System.nanoTime();
             MD5Hash checksum = snapshots.write(snapshot);
+            // However large the state, writing it takes at most a quarter of the time.
+            restedNanos = startNanos + 4 * (System.nanoTime() - startNanos);
             SingleFileSnapshotInfo previous = snapshots.getLatestSnapshot();
             synchronized (publishing) {
                 if (installing) {

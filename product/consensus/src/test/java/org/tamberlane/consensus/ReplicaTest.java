@@ -129,6 +129,25 @@ class ReplicaTest {
     }
 
     @Test
+    void aLogThatBreaksOffBeforeItsSnapshotIsRebuilt() throws Exception {
+        cluster.snapshotEveryBytes = 100_000;
+        cluster.found().start(ALL);
+        cluster.commit(150, 4);
+        cluster.assertNothingLost();
+        String follower = cluster.followers()[0];
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> !files(follower, "snapshot\\.\\d+_\\d+").isEmpty());
+        cluster.stop(follower);
+        damage(files(follower, "log_(inprogress_0|0-.*)").getFirst(), 1_000);
+
+        cluster.start(follower);
+        cluster.commit(10, 4);
+
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void withTwoReplicasDownARestartWaitsUntilAnOperatorVouchesForTheDisk() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(10, 4);

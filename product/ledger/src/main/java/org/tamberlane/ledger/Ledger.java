@@ -2,13 +2,10 @@ package org.tamberlane.ledger;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.AdminApi;
 import org.tamberlane.admin.http.Router;
 import org.tamberlane.books.BooksSettings;
@@ -58,7 +55,9 @@ public final class Ledger implements Service {
             leader.start(onFailure);
             var shard = new HostedShard(self.name(), state, log, leader, peers);
             shards.add(shard);
-            successions.add(new Succession(node, state.shard(), log, replica::reachablePeers));
+            var succession = new Succession(node, replica, state.shard());
+            successions.add(succession);
+            peers.onDisconnect(succession::onDisconnect);
             clocks.add(new WallClock(self.name(), shard));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }

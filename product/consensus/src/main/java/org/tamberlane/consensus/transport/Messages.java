@@ -7,6 +7,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -26,10 +27,7 @@ final class Messages {
 
     static RequestVoteRequestProto probe(RaftPeerId from, RaftPeerId to, RaftGroupId group, long fenceTerm) {
         return RequestVoteRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(from.toByteString())
-                        .setReplyId(to.toByteString())
-                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group.toByteString())))
+                .setServerRequest(request(from, to, group))
                 .setPreVote(true)
                 .setCandidateTerm(PROBE_TERM)
                 .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(fenceTerm))
@@ -48,9 +46,7 @@ final class Messages {
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(replyTo(probe.getServerRequest()).setSuccess(true))
                 .setTerm(testimony.term())
-                .setLastEntry(TermIndexProto.newBuilder()
-                        .setTerm(testimony.last().term())
-                        .setIndex(testimony.last().index()))
+                .setLastEntry(entry(testimony.last()))
                 .setShouldShutdown(testimony.leads())
                 .build();
     }
@@ -76,8 +72,26 @@ final class Messages {
                 .build();
     }
 
+    static StartLeaderElectionRequestProto handOver(RaftPeerId from, RaftPeerId to, RaftGroupId group, Position last) {
+        return StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(request(from, to, group))
+                .setLeaderLastEntry(entry(last))
+                .build();
+    }
+
     static Position position(TermIndexProto entry) {
         return entry.getTerm() == 0 ? Position.EMPTY : new Position(entry.getTerm(), entry.getIndex());
+    }
+
+    private static TermIndexProto.Builder entry(Position position) {
+        return TermIndexProto.newBuilder().setTerm(position.term()).setIndex(position.index());
+    }
+
+    private static RaftRpcRequestProto.Builder request(RaftPeerId from, RaftPeerId to, RaftGroupId group) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.toByteString())
+                .setReplyId(to.toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group.toByteString()));
     }
 
     private static RaftRpcReplyProto.Builder replyTo(RaftRpcRequestProto request) {

@@ -43,6 +43,17 @@ public final class Prober implements AutoCloseable {
         return reachable;
     }
 
+    /** Asks now. True only if the connection is refused or broken, as when the process has died; silence is not that. */
+    public boolean refusesCalls() {
+        try {
+            grpc.requestVote(
+                    Messages.probe(self, peer, guards.iterator().next().folder().groupId(), 0));
+            return false;
+        } catch (IOException | StatusRuntimeException e) {
+            return Status.fromThrowable(e).getCode() == Status.Code.UNAVAILABLE;
+        }
+    }
+
     @Override
     public void close() {
         closed = true;

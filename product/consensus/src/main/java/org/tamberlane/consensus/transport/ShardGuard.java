@@ -2,6 +2,7 @@ package org.tamberlane.consensus.transport;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -14,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -28,6 +30,8 @@ import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
 public final class ShardGuard {
+    private static final int MOST_UNAPPLIED_ENTRIES = 100;
+
     private final RaftServer.Division division;
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
@@ -37,6 +41,7 @@ public final class ShardGuard {
     private final ReadWriteLock appending = new ReentrantReadWriteLock();
 
     private volatile boolean witness;
+    private volatile long appendedNanos = System.nanoTime();
     private long campaignTerm;
     private long campaignStartNanos;
 
@@ -65,6 +70,25 @@ public final class ShardGuard {
         }
         gate.learn(Floor.NONE);
         advance();
+    }
+
+    /** True while much that is committed remains to be applied. A leader would keep the shard waiting until then. */
+    public boolean isReplaying() {
+        return division.getRaftLog().getLastCommittedIndex()
+                        - division.getInfo().getLastAppliedIndex()
+                > MOST_UNAPPLIED_ENTRIES;
+    }
+
+    /** How long ago a leader last sent anything. */
+    public Duration leaderSilence() {
+        return Duration.ofNanos(System.nanoTime() - appendedNanos);
+    }
+
+    /** Calls an election at once, with no pre-vote, by acting as if the leader had asked for it. */
+    public void standInFor(RaftPeerId leader) throws IOException {
+        onHandOver(
+                Messages.handOver(leader, division.getId(), folder.groupId(), lastPosition()),
+                division.getRaftServer());
     }
 
     public String pollProgress() {
@@ -112,6 +136,7 @@ public final class ShardGuard {
             if (request.getLeaderTerm() < gate.lowestLeaderTerm()) {
                 return CompletableFuture.completedFuture(Messages.notLeader(request, gate.lowestLeaderTerm()));
             }
+            appendedNanos = System.nanoTime();
             return server.appendEntriesAsync(request).thenApply(this::durably);
         } finally {
             appending.readLock().unlock();
@@ -133,7 +158,7 @@ public final class ShardGuard {
 
     StartLeaderElectionReplyProto onHandOver(StartLeaderElectionRequestProto request, RaftServer server)
             throws IOException {
-        if (stage() != Gate.Stage.OPEN) {
+        if (!isFitToLead()) {
             throw new IOException("This replica has not caught up");
         }
         return server.startLeaderElection(request);
@@ -143,8 +168,7 @@ public final class ShardGuard {
         RequestVoteReplyProto refusal = Messages.refusal(request, gate.lowestLeaderTerm());
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         // A candidate votes for itself, so it is held to the voter's rule too.
-        if (stage() != Gate.Stage.OPEN
-                || !gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
+        if (!isFitToLead() || !gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
             return refusal;
         }
         if (request.getPreVote()) {
@@ -154,6 +178,10 @@ public final class ShardGuard {
         folder.syncLogNames();
         RequestVoteReplyProto reply = peers.requestVote(request);
         return System.nanoTime() - startNanos < Poll.VOTE_LIFETIME.toNanos() ? reply : refusal;
+    }
+
+    private boolean isFitToLead() {
+        return stage() == Gate.Stage.OPEN && !isReplaying();
     }
 
     private synchronized long campaignStart(long term) {

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.link.Link;
@@ -20,6 +22,7 @@ import org.tamberlane.node.link.LinkListener;
 public final class Peers {
     private final Map<String, Link> linksByName = new ConcurrentHashMap<>();
     private final Map<Long, Waiting> waitingById = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong lastId = new AtomicLong();
 
     private record Waiting(Link link, CompletableFuture<PeerCall> answer) {}
@@ -30,6 +33,11 @@ public final class Peers {
                 node.dial(peer.linkAddress(), new Answers(peer.name()));
             }
         }
+    }
+
+    /** Hears the name of each peer whose link breaks, on the links' thread. */
+    public void onDisconnect(Consumer<String> listener) {
+        disconnectListeners.add(listener);
     }
 
     public List<String> connected() {
@@ -89,6 +97,7 @@ public final class Peers {
         @Override
         public void closed(Link link) {
             linksByName.remove(peer, link);
+            disconnectListeners.forEach(listener -> listener.accept(peer));
             waitingById.values().stream()
                     .filter(waiting -> waiting.link().equals(link))
                     .forEach(waiting -> waiting.answer().completeExceptionally(new IOException("link closed")));

@@ -157,9 +157,7 @@ public final class HostedShard implements Shard {
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";
                         }
-                        yield status.committedIndex() - status.appliedIndex() > 100
-                                ? "this replica is replaying its log"
-                                : null;
+                        yield log.isReplaying() ? "this replica is replaying its log" : null;
                     }
                 });
     }

@@ -26,10 +26,15 @@ import org.tamberlane.ledger.link.Inbound;
 /** Runs the books' {@link Leader} for as long as this replica leads the shard, on a thread of its own. */
 public final class ShardLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
-    private static final Duration TICK = Duration.ofMillis(5);
+    /** One entry a tick. An entry costs the replicas more CPU than the wins in it do, up to several hundred. */
+    private static final Duration TICK = Duration.ofMillis(40);
+
+    /** After an entry of this size, more may be waiting, so the next comes sooner. */
+    private static final int LARGE_ENTRY_BYTES = 150_000;
+
     private static final long ANNOUNCE_NANOS = Duration.ofMillis(250).toNanos();
-    /** Over half a second's worth. Past it, messages wait in the leader's backlog, where renewals go first. */
-    private static final int MOST_ENTRIES_IN_FLIGHT = 32;
+    /** About a second's worth. Past it, messages wait in the leader's backlog, where renewals go first. */
+    private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
     private static final int MOST_MESSAGES_WAITING = 4096;
 
@@ -43,6 +48,7 @@ public final class ShardLeader {
     private volatile @Nullable Office office;
     private volatile boolean closed;
     private long announcedNanos;
+    private boolean lastEntryWasLarge;
 
     private record Received(String peer, Message message) {}
 
@@ -66,7 +72,7 @@ public final class ShardLeader {
             try {
                 while (!closed) {
                     tick();
-                    Thread.sleep(office == null ? TICK.multipliedBy(4) : TICK);
+                    Thread.sleep(lastEntryWasLarge ? TICK.dividedBy(2) : TICK);
                 }
             } catch (InterruptedException | RuntimeException | Error e) {
                 onFailure.accept(e);
@@ -91,10 +97,11 @@ public final class ShardLeader {
         Office held = office;
         return held == null
                 ? CompletableFuture.failedFuture(new IOException("this replica does not lead the shard"))
-                : append(held.term(), List.of(command)).thenApply(List::getFirst);
+                : append(held.term(), CommandCodec.encode(List.of(command))).thenApply(List::getFirst);
     }
 
     private void tick() {
+        lastEntryWasLarge = false;
         Office held = holdOffice();
         if (held == null) {
             inbox.clear();
@@ -106,7 +113,9 @@ public final class ShardLeader {
         }
         List<Command> entry = books.withBooks(_ -> nextEntry(held.leader()));
         if (!entry.isEmpty()) {
-            var _ = append(held.term(), entry)
+            byte[] bytes = CommandCodec.encode(entry);
+            lastEntryWasLarge = bytes.length > LARGE_ENTRY_BYTES;
+            var _ = append(held.term(), bytes)
                     .thenAccept(results -> books.withBooks(_ -> {
                         held.leader().applied(results);
                         return results;
@@ -141,12 +150,11 @@ public final class ShardLeader {
             office = books.withBooks(
                     now -> new Office(term, new Leader(now, settings, new DemandPacer(), brokers, System.nanoTime())));
         } else if (entriesInFlight.get() == 0 && books.awaitsRestore()) {
-            var _ = append(term, List.of(new Command.Restore(System.currentTimeMillis())));
+            var _ = append(term, CommandCodec.encode(List.of(new Command.Restore(System.currentTimeMillis()))));
         }
     }
 
-    private CompletableFuture<List<Result>> append(long term, List<Command> commands) {
-        byte[] entry = CommandCodec.encode(commands);
+    private CompletableFuture<List<Result>> append(long term, byte[] entry) {
         long startNanos = System.nanoTime();
         entriesInFlight.incrementAndGet();
         return log.append(term, entry).whenComplete((_, failure) -> {

@@ -1,0 +1,41 @@
+# The win log
+
+## The problem
+
+Finance needs a row for every win, summing exactly to the spend, on every replica, after any crash. At 20,000 wins/s and
+about 115 bytes a row that is 200 GB a day, far too much for a snapshot, and the Raft log is purged within minutes.
+
+## The options
+
+None but the last was built.
+
+| Option | Why not |
+|---|---|
+| Keep the Raft log for 35 days, and replay it to export | Holds renewals and repeats too, and a row's charge depends on the state at that entry. |
+| An embedded database | A second write-ahead log and compaction, for data that is only appended and scanned. |
+| Sync the file with each entry | A second fsync on the path of every permit, for bytes that the Raft log already holds. |
+| Send the files inside Ratis's snapshot | A follower one minute behind would be sent 35 days. |
+| **Plain files whose end offset is part of the replicated state** | Chosen. |
+
+## How it works
+
+Applying an entry yields the same rows on every replica, so each writes the same block at the same offset. A snapshot
+records the end offset, and the files are synced before it is published. That one fact gives the rest:
+
+- After a crash, the replay writes the same blocks over themselves. The first plan truncated the files to the snapshot's
+  offset. But a replica that has lost only its snapshot starts from offset zero, and would have deleted 35 days of wins
+  in order to fetch them again. Nothing is truncated now; bytes past the end are just not read.
+- A replica that is sent a snapshot knows exactly which bytes it lacks. Any peer can supply them, leader or not, even
+  one still behind its gate, because only committed entries ever reach the files.
+- A block with a bad checksum is the same case, so a scan repairs it in passing.
+- An offset means the same on every replica, so a download can resume on another node.
+
+While it fetches, a replica takes entries into its Raft log but applies none, answers no read and can't lead. Applying
+meanwhile would bring it back sooner, at the price of tracking holes.
+
+Retention goes by the median of the replicas' clocks, which is in each block. File times would let one wrong clock delete
+one replica's wins, and that replica would then export too few rows without knowing it.
+
+## What it lacks
+
+There is no index, so an export for one campaign reads the shard's whole log. Old files are checked only when read.
