@@ -14,7 +14,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,10 +55,7 @@ public final class Links implements AutoCloseable {
     }
 
     private static SslContext finish(SslContextBuilder builder, TlsFiles files) throws SSLException {
-        return builder.sslProvider(SslProvider.JDK)
-                .protocols("TLSv1.3")
-                .trustManager(files.caFile().toFile())
-                .build();
+        return builder.protocols("TLSv1.3").trustManager(files.caFile().toFile()).build();
     }
 
     /** The thread that calls every listener. State that only it touches needs no lock. */
