@@ -164,6 +164,9 @@ final class ShardBroker {
         }
         if (term != leaderTerm || !ledger.equals(leader)) {
             notices.resend(ledger);
+            if (treasury != null) {
+                treasury.onGrantorChanged();
+            }
         }
         leader = ledger;
         leaderTerm = term;

@@ -13,9 +13,13 @@ public final class DefinitionReader {
     private static final long RETRY_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
     private static final long AFTER_EMPTY_PAGE_NANOS = 30 * Terms.NANOS_PER_MILLI;
 
+    private static final int MOST_DOUBLINGS = 3;
+
     private final int shard;
     private long read;
     private long named;
+    private int unanswered;
+    private String asked = "";
     private long nextFetchNanos;
 
     public DefinitionReader(int shard, long nowNanos) {
@@ -28,8 +32,14 @@ public final class DefinitionReader {
     }
 
     public void fetchIfBehind(Outbox outbox, String grantor, long nowNanos) {
+        if (!grantor.equals(asked)) {
+            asked = grantor;
+            unanswered = 0;
+            nextFetchNanos = nowNanos;
+        }
         if (!isUpToDate() && nowNanos - nextFetchNanos >= 0) {
-            nextFetchNanos = nowNanos + RETRY_NANOS;
+            // A page that is only slow must not be joined by more copies than the link can carry.
+            nextFetchNanos = nowNanos + (RETRY_NANOS << Math.min(unanswered++, MOST_DOUBLINGS));
             outbox.send(grantor, new FetchDefinitions(shard, read));
         }
     }
@@ -39,6 +49,7 @@ public final class DefinitionReader {
         if (page.after() != read) {
             return List.of();
         }
+        unanswered = 0;
         if (page.definitions().isEmpty()) {
             nextFetchNanos = nowNanos + AFTER_EMPTY_PAGE_NANOS;
         } else {

@@ -26,6 +26,7 @@ public abstract class Holder<A extends HeldAccount> {
     private static final int LARGE_RENEWAL = 4_000;
 
     private static final long LARGE_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
+    private static final int MOST_RETRY_STEPS = 3;
     private static final int REMEMBERED_RENEWALS = 256;
 
     private final int shard;
@@ -38,7 +39,7 @@ public abstract class Holder<A extends HeldAccount> {
     private long sequence;
     private long lastReply;
     private long askedNanos;
-    private boolean askedLarge;
+    private int largeUnanswered;
     private long permitUntilNanos;
     private long stampMillis;
     private long stampAdvancedNanos;
@@ -61,8 +62,12 @@ public abstract class Holder<A extends HeldAccount> {
     protected abstract void onGranted(A account, long moreNanos, long nowNanos);
 
     public final boolean isRenewalDue(long nowNanos) {
-        boolean awaitingLarge = lastReply < sequence && (askedLarge || lastReply == 0);
-        return nowNanos - askedNanos >= (awaitingLarge ? LARGE_RETRY_NANOS : RENEW_NANOS);
+        return nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
+    }
+
+    /** The grantor has a new leader, which will never answer what the last one was sent. */
+    public final void onGrantorChanged() {
+        largeUnanswered = 0;
     }
 
     public final Renewal renew(long listingsSeen, boolean closing, long nowNanos) {
@@ -79,7 +84,10 @@ public abstract class Holder<A extends HeldAccount> {
                         each.returnedNanos,
                         each.wantedNanos,
                         each.urgent));
-        askedLarge = changed.size() > LARGE_RENEWAL;
+        if (changed.size() > LARGE_RENEWAL || lastReply == 0) {
+            // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
+            largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);
+        }
         return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing, changed);
     }
 
@@ -92,6 +100,7 @@ public abstract class Holder<A extends HeldAccount> {
             return false;
         }
         lastReply = reply.sequence();
+        largeUnanswered = lastReply == sequence ? 0 : Math.min(largeUnanswered, 1);
         long asked = askedNanosBySequence.get(lastReply);
         askedNanosBySequence.headMap(lastReply + 1).clear();
         for (Grant grant : reply.grants()) {

@@ -64,7 +64,7 @@ public sealed interface Message {
     /** Down: one page, oldest first. */
     record Definitions(int shard, long after, List<Definition> definitions) implements Message {
         /** A page holds about this much, or one larger definition. */
-        public static final int PAGE_BYTES = 4 << 20;
+        public static final int PAGE_BYTES = 2 << 20;
 
         public static Definitions page(FetchDefinitions fetch, Feed<Definition> feed) {
             return new Definitions(
