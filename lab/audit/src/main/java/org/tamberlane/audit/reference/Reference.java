@@ -1,6 +1,5 @@
 package org.tamberlane.audit.reference;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -42,7 +41,7 @@ public final class Reference {
     private final long[] prices;
     private final boolean[] active;
     private final long[] budgetsLeft;
-    private final long[] sizes;
+
     /** Null for a campaign that is not paced. */
     private final @Nullable Pace[] paces;
 
@@ -69,7 +68,7 @@ public final class Reference {
         referenceBids = new long[count];
         bids = new long[count];
         spend = new long[count];
-        sizes = new long[count];
+
         paces = new Pace[count];
         Map<ZoneId, Pace> pacesByZone = new HashMap<>();
         placesById.defaultReturnValue(-1);
@@ -77,9 +76,7 @@ public final class Reference {
             Terms campaign = campaigns.get(place);
             placesById.put(campaign.id(), place);
             active[place] = campaign.active();
-            for (Terms.Creative creative : campaign.creativesById().values()) {
-                sizes[place] |= bitsOf(creative.sizes());
-            }
+
             if (campaign.even()) {
                 paces[place] = pacesByZone.computeIfAbsent(campaign.zone(), _ -> new Pace(campaign, record.start()));
             }
@@ -107,8 +104,8 @@ public final class Reference {
         Request request = workload.request(answer.stream(), answer.number());
         for (int slot = 0; slot < request.imps().size(); slot++) {
             Request.Imp imp = request.imps().get(slot);
-            long sizeBits = bitsOf(imp.sizes());
-            int winner = candidates.first(request, place -> qualifies(place, request, imp, sizeBits, winShare, now));
+
+            int winner = candidates.first(request, imp, place -> qualifies(place, request, imp, winShare, now));
             if (winner != Candidates.NONE) {
                 Outcome outcome = workload.outcome(answer.stream(), answer.number(), slot);
                 boolean notified = outcome.won() || request.finalLosses();
@@ -128,16 +125,9 @@ public final class Reference {
         }
     }
 
-    /** Most candidates fail, so the tests that read only arrays come first. */
-    private boolean qualifies(int place, Request request, Request.Imp imp, long sizeBits, double winShare, long now) {
+    private boolean qualifies(int place, Request request, Request.Imp imp, double winShare, long now) {
         boolean covered = counter.covers(place, prices[place]);
-        if ((!covered && refused[place])
-                || (sizes[place] & sizeBits) == 0
-                || prices[place] < imp.floorNanos()
-                || !active[place]) {
-            return false;
-        }
-        if (covered && aheadOfPlan(place, winShare, now)) {
+        if (!active[place] || (covered ? aheadOfPlan(place, winShare, now) : refused[place])) {
             return false;
         }
         Terms campaign = campaigns.get(place);
@@ -153,15 +143,6 @@ public final class Reference {
         return pace != null
                 && counter.chargedToday(place) + winShare * counter.heldToday(place)
                         > prices[place] + budgetsLeft[place] * pace.shareSpentBy(now);
-    }
-
-    /** Sets of sizes whose bits are disjoint have no size in common. */
-    private static long bitsOf(Iterable<String> sizes) {
-        long bits = 0;
-        for (String size : sizes) {
-            bits |= 1L << HashCommon.mix(size.hashCode());
-        }
-        return bits;
     }
 
     private void apply(Edit edit) {

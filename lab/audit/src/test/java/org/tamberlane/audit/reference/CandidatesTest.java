@@ -1,0 +1,63 @@
+package org.tamberlane.audit.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.audit.admin.Terms;
+import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.Request;
+import org.tamberlane.exchange.workload.Workload;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+
+class CandidatesTest {
+    @Test
+    void findsWhatAScanFinds() {
+        Workload workload = new Workload(WorkloadSpec.standard(3).with("campaigns", 3000));
+        List<Terms> campaigns = workload.campaigns().stream()
+                .map(CandidatesTest::terms)
+                .sorted(Comparator.comparingLong(Terms::bidCost).reversed())
+                .toList();
+        Candidates candidates = new Candidates(campaigns);
+        int matched = 0;
+        for (int number = 0; number < 2000; number++) {
+            Request request = workload.request(number % 4, number);
+            Request.Imp imp = request.imps().getFirst();
+            IntPredicate fits = place -> campaigns.get(place).wants(request, imp)
+                    && campaigns.get(place).hasCreativeFor(request, imp);
+            int scanned = IntStream.range(0, campaigns.size())
+                    .filter(fits)
+                    .findFirst()
+                    .orElse(Candidates.NONE);
+
+            assertThat(candidates.first(request, imp, fits)).isEqualTo(scanned);
+            matched += scanned == Candidates.NONE ? 0 : 1;
+        }
+        assertThat(matched).isGreaterThan(500);
+    }
+
+    private static Terms terms(Campaign campaign) {
+        return new Terms(
+                campaign.id(),
+                true,
+                false,
+                0,
+                0,
+                campaign.priceNanos(),
+                ZoneOffset.UTC,
+                Set.copyOf(campaign.countries()),
+                Set.copyOf(campaign.properties()),
+                Set.copyOf(campaign.blockedProperties()),
+                Set.copyOf(campaign.segments()),
+                Map.of(
+                        "c",
+                        new Terms.Creative(
+                                campaign.domain(), Set.copyOf(campaign.sizes()), Set.of(campaign.category()))));
+    }
+}
