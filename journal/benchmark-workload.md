@@ -41,5 +41,7 @@ In runs far longer than `bench`, the $50 campaigns that outbid the hot one run o
 ## A short win window
 
 `bench` uses a 10 s window so that periods close while it measures. The ledger then holds a lost bid's money for about
-30 s: the window, 15 s of grace and the rest of a period. The first reference freed it after 10 s, so it could bid the
-small budgets three times as often, and reported 73% delivery for broad campaigns and 146% for the hot one.
+30 s: the window, 15 s of grace and the rest of a period. The reference frees it after 10 s, so it can bid the
+small budgets three times as often; the first run showed 73% delivery for broad campaigns and 146% for the hot one.
+Giving the reference the same grace was considered and dropped: a counter without latency needs none, and it would only
+flatter the result. Delivery is judged with `--win-window 300s` instead.

@@ -42,6 +42,7 @@ final class Steady implements Scenario {
                     "Delivered",
                     "%.1f%% of what a central counter would have spent",
                     100 * report.delivery().total().share());
+            console.figure("", "(it frees a lost bid's money about 20 s sooner, which a short win window magnifies)");
         });
     }
 
