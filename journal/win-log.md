@@ -36,6 +36,9 @@ meanwhile would bring it back sooner, at the price of tracking holes.
 Retention goes by the median of the replicas' clocks, which is in each block. File times would let one wrong clock delete
 one replica's wins, and that replica would then export too few rows without knowing it.
 
+At first the oldest file on disk was taken as the start of the log. A lost oldest file then looked like an expired one,
+and an export would have been short without an error. How far retention has come is now recorded apart from the files.
+
 ## What it lacks
 
 There is no index, so an export for one campaign reads the shard's whole log. Old files are checked only when read.

@@ -97,7 +97,9 @@ public final class Backup {
 
     private static void restoreWins(ZipInputStream zip, Path folder) throws IOException {
         try (Segments segments = new Segments(folder)) {
-            for (Block block = Block.readFrom(zip); block != null; block = Block.readFrom(zip)) {
+            Block first = Block.readFrom(zip);
+            segments.dropBefore(first == null ? 0 : first.offset());
+            for (Block block = first; block != null; block = Block.readFrom(zip)) {
                 segments.write(block);
             }
             segments.sync();

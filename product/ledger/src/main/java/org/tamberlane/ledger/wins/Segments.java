@@ -25,6 +25,9 @@ public final class Segments implements Closeable {
     private static final int READ_BYTES = 4 << 20;
 
     private static final String SUFFIX = ".wins";
+    /** An empty file's name records how far retention has come, so that a lost file can't pass for an expired one. */
+    private static final String KEPT_FROM = "kept-from-";
+
     private static final long SEGMENT_BYTES = 64 << 20;
     private static final long SEGMENT_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -34,24 +37,29 @@ public final class Segments implements Closeable {
     private @Nullable RandomAccessFile writing;
     private long writingStart = -1;
     private long writingSinceMillis;
+    private volatile long firstOffset;
 
     public Segments(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         try (Stream<Path> files = Files.list(folder)) {
-            files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches("\\d+\\" + SUFFIX))
-                    .forEach(name -> starts.add(Long.parseLong(name.replace(SUFFIX, ""))));
+            for (String name : files.map(file -> file.getFileName().toString()).toList()) {
+                if (name.matches("\\d+\\" + SUFFIX)) {
+                    starts.add(Long.parseLong(name.replace(SUFFIX, "")));
+                } else if (name.matches(KEPT_FROM + "\\d+")) {
+                    firstOffset = Math.max(firstOffset, Long.parseLong(name.replace(KEPT_FROM, "")));
+                }
+            }
         }
     }
 
     /** The offset of the oldest block kept. */
     public long firstOffset() {
-        return Objects.requireNonNullElse(starts.ceiling(0L), 0L);
+        return firstOffset;
     }
 
     /** The offset of a block at or before {@code offset}, or else the first. */
     long boundaryAtOrBefore(long offset) {
-        return Objects.requireNonNullElse(starts.floor(offset), firstOffset());
+        return Math.max(Objects.requireNonNullElse(starts.floor(offset), 0L), firstOffset);
     }
 
     /** A few megabytes of sound blocks from {@code offset}; none if the block there is missing or damaged. */
@@ -113,12 +121,21 @@ public final class Segments implements Closeable {
         }
     }
 
-    /** Deletes the files that start before {@code offset}. */
-    void dropBefore(long offset) throws IOException {
+    /** Gives up the blocks before {@code offset}, where one starts, and deletes the files that hold no others. */
+    public void dropBefore(long offset) throws IOException {
         synchronized (starts) {
+            if (offset <= firstOffset) {
+                return;
+            }
+            Files.write(folder.resolve(KEPT_FROM + offset), new byte[0]);
+            Durable.sync(folder);
+            Files.deleteIfExists(folder.resolve(KEPT_FROM + firstOffset));
+            firstOffset = offset;
             for (long start : starts.headSet(offset)) {
-                starts.remove(start);
-                Files.deleteIfExists(path(start));
+                if (start + path(start).toFile().length() <= offset) {
+                    starts.remove(start);
+                    Files.deleteIfExists(path(start));
+                }
             }
         }
     }

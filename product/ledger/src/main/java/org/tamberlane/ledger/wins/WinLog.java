@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,13 +111,11 @@ public final class WinLog implements Closeable {
     }
 
     private List<Block> repair(long offset) throws IOException, InterruptedException {
-        List<Block> blocks = copies.fetch(offset).orElse(List.of());
-        if (blocks.isEmpty() || blocks.getFirst().offset() != offset) {
-            throw new IOException(
-                    "The win log is damaged or has expired at offset " + offset + ", and no replica has it");
+        List<Block> blocks = offset < segments.firstOffset() ? segments.read(segments.firstOffset()) : fetch(offset);
+        if (blocks.isEmpty()) {
+            throw new IOException("The win log is damaged at offset " + offset + ", and no replica supplies that part");
         }
-        LOG.warn("Repairing the win log at offset {} from another replica", offset);
-        store(blocks);
+        LOG.warn("The win log was damaged or had just expired at offset {}", offset);
         return blocks;
     }
 
@@ -132,9 +129,11 @@ public final class WinLog implements Closeable {
                         missingFrom = wholeOffset;
                         LOG.info("Fetching {} bytes of the win log from other replicas", endOffset - missingFrom);
                     }
-                    blocks = fetch();
+                    blocks = fetch(wholeOffset);
                 }
-                if (!blocks.isEmpty()) {
+                if (blocks.isEmpty()) {
+                    Thread.sleep(RETRY);
+                } else {
                     wholeOffset = Math.min(endOffset, blocks.getLast().endOffset());
                 }
             }
@@ -143,24 +142,17 @@ public final class WinLog implements Closeable {
         }
     }
 
-    private List<Block> fetch() throws IOException, InterruptedException {
-        Optional<List<Block>> fetched = copies.fetch(wholeOffset);
-        if (fetched.isEmpty()) {
-            Thread.sleep(RETRY);
-            return List.of();
+    /** Copies blocks from another replica. They start later than asked if the others' retention has gone further. */
+    private List<Block> fetch(long offset) throws IOException, InterruptedException {
+        List<Block> blocks = copies.fetch(offset).orElse(List.of());
+        if (!blocks.isEmpty() && blocks.getFirst().offset() > offset) {
+            segments.dropBefore(blocks.getFirst().offset());
         }
-        if (fetched.get().getFirst().offset() > wholeOffset) {
-            segments.dropBefore(fetched.get().getFirst().offset());
-        }
-        store(fetched.get());
-        return fetched.get();
-    }
-
-    private void store(List<Block> blocks) throws IOException {
         for (Block block : blocks) {
             segments.write(block);
         }
         segments.sync();
+        return blocks;
     }
 
     /** Takes one block of a scan. */

@@ -99,6 +99,17 @@ class WinLogTest {
         assertThatThrownBy(() -> rows(source, 0)).hasMessageContaining("damaged");
     }
 
+    @Test
+    void aLostOldestFileDoesNotPassForAnExpiredOne() throws Exception {
+        Files.delete(files("source").getFirst());
+
+        WinLog restarted = open("source", NOBODY);
+        restarted.moveEnd(source.endOffset());
+        restarted.awaitWhole();
+
+        assertThatThrownBy(() -> rows(restarted, 0)).hasMessageContaining("damaged at offset 0");
+    }
+
     private WinLog copyOfSource() throws IOException {
         WinLog copy = open("copy", offset -> {
             try {
