@@ -23,13 +23,12 @@ final class ConfigWatch {
     private final List<Consumer<FleetConfig>> listeners = new CopyOnWriteArrayList<>();
     private volatile FleetConfig current;
     private volatile String refusal = "";
-    private List<String> seenVersions;
+    private List<String> seenVersions = List.of();
 
     ConfigWatch(Path file, FleetConfig first, Role role) {
         this.file = file;
         this.role = role;
         this.current = first;
-        this.seenVersions = versions();
         first.secretsOf(role).forEach(Secret::text);
     }
 
@@ -56,10 +55,12 @@ final class ConfigWatch {
             FleetConfig next = FleetConfig.read(file);
             next.secretsOf(role).forEach(Secret::text);
             requireCompatible(next);
-            listeners.forEach(listener -> listener.accept(next));
-            current = next;
+            if (!next.equals(current)) {
+                listeners.forEach(listener -> listener.accept(next));
+                current = next;
+                LOG.info("Reloaded {}", file);
+            }
             refusal = "";
-            LOG.info("Reloaded {}", file);
         } catch (RuntimeException e) {
             String reason = e instanceof UserError ? String.valueOf(e.getMessage()) : e.toString();
             if (!reason.equals(refusal)) {

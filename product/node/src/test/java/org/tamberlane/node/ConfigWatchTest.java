@@ -50,6 +50,8 @@ class ConfigWatchTest {
 
         Files.writeString(file.resolveSibling("secrets/signing-2"), NEW_KEY);
         watch.poll();
+        watch.poll();
+        assertThat(heard).hasSize(1);
         assertThat(watch.isRefused()).isFalse();
         assertThat(watch.current().signing().keys()).hasSize(2);
     }

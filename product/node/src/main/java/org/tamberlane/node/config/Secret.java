@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
 
@@ -61,6 +62,16 @@ public final class Secret {
     /** Compares in a time that does not depend on where the two differ. */
     public boolean matches(String offered) {
         return MessageDigest.isEqual(text().getBytes(UTF_8), offered.getBytes(UTF_8));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Secret secret && file.equals(secret.file) && Objects.equals(text, secret.text);
+    }
+
+    @Override
+    public int hashCode() {
+        return file.hashCode();
     }
 
     @Override
