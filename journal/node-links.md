@@ -28,6 +28,16 @@ Only the last was built, so the first two have no numbers.
 - Netty logs an exception from a handler and carries on. In a broker that could mean lending from half-changed accounts, so an exception from the
   broker's logic ends the process. A frame that cannot be decoded only closes its link.
 
+## The JDK's TLS was the wrong first choice
+
+Links began on the JDK's TLS, on the guess that a few small messages a second could not matter. But a new node first reads all campaigns, about 35 MB for 40,000, and the JDK's AES-GCM uses the
+processor's instructions only in code from the optimising compiler. On two cores, where the local cluster turns that compiler off, the demo collapsed: stack dumps showed the links' thread in GHASH, at an estimated
+10 MB/s, while links timed out and began again. Links now use BoringSSL, which is fast from the first byte.
+
+## Fuzzing
+
+Jazzer ran the message reader for 20 minutes (77.5 M inputs), checking that each input is refused as malformed or survives being encoded and read again. It found nothing. It did not drive the broker's logic with what it read.
+
 ## One certificate for all roles
 
 Links check that a certificate is from the fleet's authority, and not its host name or role. Bidders are unlisted and are reached through relays and tunnels, so names would

@@ -118,8 +118,12 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
             LOG.error("Closing the link with {}", peer(), cause);
         } else if (!(cause instanceof IOException) && System.nanoTime() - nextRefusalLogNanos.get() >= 0) {
             nextRefusalLogNanos.set(System.nanoTime() + REFUSAL_LOG_GAP_NANOS);
-            LOG.warn("TLS with {} failed: {}", peer(), cause.getMessage());
+            LOG.warn("TLS with {} failed: {}", peer(), rootOf(cause).getMessage());
         }
         channel.close();
+    }
+
+    private static Throwable rootOf(Throwable error) {
+        return error.getCause() == null ? error : rootOf(error.getCause());
     }
 }
