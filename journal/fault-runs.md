@@ -1,0 +1,48 @@
+# Fault runs on real processes
+
+Each run is a four-region cluster of 13 nodes under 1,000 requests a second, with 2,000 generated campaigns and 20
+probes that every bidder holds money for. Half of the win notices are never retried. A probe is cut during each fault.
+
+## Choices
+
+- **Judge against every replica.** A rebuilt replica with a short win log would pass an audit that asked any one node.
+- **A rule must be exercised.** A run fails if a promise that it exists to test comes out as `not exercised`.
+- **End with a bulk pause**, and demand that every campaign comes to hold nothing. Probes alone would miss a leak in
+  small campaigns, whose slices move most.
+- **A full disk is `prlimit --fsize=0`.** A small file system needs root. Writes fail with EFBIG, not ENOSPC, and writes
+  into space that was already allocated fail too.
+- **Wrong clocks come from libfaketime**, with the monotonic clock left alone. A clock setting in the product would test only itself.
+
+## What they found
+
+All runs shared 32 cores with builds and other clusters, at load averages of 50 to 280.
+
+**A corrupt log stopped a replica for good.** Ratis took one flipped byte in the open segment for a torn tail, and cut
+the log at entry 189, below the snapshot at 549. Loading succeeded, so nothing was set aside, and every later append
+failed with "gap between entries". No money was affected. A log that ends below its snapshot is now rebuilt.
+
+**A dead bidder's money has little margin.** With the 5-minute window and overlapping faults (seed 4711), two bids' worth
+came back 343.5 s after the cut, with 340 s allowed. From the timings and the code: the broker waits 10 s for the
+bidder's lease to expire, and up to 5 s more to report its leftover as used. The ledger dates that by the broker's stamp at
+that moment, and adds the permit (1.5 s), the period (up to 5 s) and the grace (15 s). That is up to 36.5 s of the 40,
+so an election or a frozen bidder's last renewal can use up the rest. A lost broker's money took the window plus about 21 s.
+
+**The exchange could invent late bids.** Two runs showed 6 and 7 bids about 190 ms late, at the moment of a kill. The
+first guess was a bidder thread that had lost its processor inside the guarded send. But in the run that was examined, ten answers had
+arrived in reverse order, 10 µs apart, as when a dying process's sockets are closed. Linux merges a FIN into unread data and
+overwrites its receive time. A probe confirmed it: bytes sent at 0 ms and closed at 300 ms were stamped 311 ms, and
+0.05 ms without the close. It needs the generator to stall across the kill. Such an answer's time is unknown, so it should count as undecided.
+
+**The audit blamed rightful write-offs**; see [auditing-from-outside.md](auditing-from-outside.md).
+
+## Results with the 5-minute window
+
+Seed 4711. No run overspent, or lost or doubled an acknowledged win.
+
+| Run | Bids | Wins | Late bids | Worst cut from arrival | Worst return of money (340 s allowed) |
+|---|---|---|---|---|---|
+| Every process killed | 130,837 | 25,580 | 6, stamped by a FIN | 0 ms | 319.8 s |
+| Frozen for 12 s and 90 s | 183,903 | 36,202 | 0 | 707 ms | 320.8 s |
+| Region lost for good | 94,882 | 18,609 | 0 | 734 ms | 320.2 s |
+| Replica restarted while a region is down | 138,732 | 27,204 | 0 | 895 ms | 321.4 s |
+| Overlapping faults, two shards | 205,517 | 40,140 | 7, at a kill | 782 ms | **343.5 s** |
