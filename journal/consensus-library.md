@@ -44,3 +44,27 @@ safe as shipped; see [the start-up gate](start-up-gate.md).
 - **The cost is per message, not per byte.** With an entry every 20 ms, five replicas took 2.6 cores at 20,000 wins/s
   and 4.2 at 120,000. In a follower at 20,000/s the applying thread took 0.09 of a core, and gRPC, the log worker and
   their wake-ups most of the other 0.3. So the leader makes an entry every 40 ms, unless the last was large.
+  The gain from that was not measured cleanly: the machine was several times oversubscribed for the later runs.
+
+## Failing over
+
+A follower in Ratis sleeps for a whole time-out and only then checks, so it notices a silent leader after 0.6-1.8 s.
+Shorter time-outs would depose healthy leaders on a busy machine. But a process that dies breaks its connections at
+once, so the next in line checks that the leader refuses a call, and stands with no pre-vote. The first draft stood
+whenever the link broke and the leader had been quiet for 60 ms; a follower waking from a freeze fits that description,
+hence the call.
+
+Gaps between win receipts, with five processes 70-150 ms apart on 32 shared cores, at load averages of 70 to 130:
+
+| Fault | Gaps |
+|---|---|
+| `kill -9`, by time-out | 2.10 s (one run) |
+| `kill -9`, next in line stands | 0.92, 1.14, 1.26, 1.35, 2.04 s |
+| SIGSTOP | 1.47, 2.01, 2.53 s |
+
+## What is still weak
+
+Renewals share the log with notices. When the replicas were starved of CPU (load average over 200) and the sender
+repeated every batch each 2 s, 20,000 wins/s backed up to a median of 16 s before a receipt. Leadership held, but up to
+24 full entries can be in flight, and a renewal waits behind them. Capping the notices in flight, and not only the
+entries, should protect permits. It has not been tried.
