@@ -15,6 +15,7 @@ import org.tamberlane.command.Subcommand;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.check.Violation;
+import org.tamberlane.simulator.scale.ScaleCommand;
 import org.tamberlane.simulator.scenario.Simulation;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,8 +25,11 @@ import picocli.CommandLine.Spec;
 /** Runs seeds of the {@link Simulation} side by side, and reports those that break a promise. */
 @CommandLine.Command(
         name = "simulate",
+        subcommands = ScaleCommand.class,
         description = "Run the money protocol under random faults on virtual time, and check the promises.")
 public final class SimulateCommand implements Subcommand, Callable<Integer> {
+    private static final int PROGRESS_RUNS = 5_000;
+
     @Spec
     private CommandSpec spec;
 
@@ -116,6 +120,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                     outcome.seed(),
                     bidders > 0 ? " --bidders " + bidders : "");
             out.flush();
+        }
+        if (finished % PROGRESS_RUNS == 0 && finished < runs) {
+            out.printf(Locale.ROOT, "%d seeds run, %d failed%n", finished, failures);
         }
         return failures < maxFailures;
     }
