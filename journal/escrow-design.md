@@ -47,9 +47,12 @@ campaign rests until the bidder has indexed it.
 reopen a lease that had expired, under totals that the holder still believes. A repeated `Open` now makes a second
 lease, which expires empty.
 
-**Reports carry no stamp.** The sketch dated each report of used money with a stamp, which brokers had to merge from
-their bidders. The ledger already knows the newest stamp that it gave the lease, and no money can have been spent
-under a newer one. Using that delays a release by at most the 5 s between reports, out of about 320.
+**Reports carry a stamp, after all.** The first code dropped it: the ledger knows the newest stamp that it gave the
+lease, and no money can have been spent under a newer one. We guessed that this cost at most the 5 s between reports.
+That was wrong for a dead bidder, whose leftovers are reported only when its lease expires, 10 s after its last stamp.
+Its money came back 30–31 s after the window, against 21–26 s for a dead broker, and a fault run that added two short
+ledger stalls took 43.5 s, over the 40 s that the audit allows. Each account now reports its own stamp, and a broker
+reports an expiry at once.
 
 **A broker does not answer a bidder that is ahead of it.** After changing brokers, a bidder may know a generation that
 its new broker has not heard of. The broker would acknowledge the want and drop it, and a want is never repeated once

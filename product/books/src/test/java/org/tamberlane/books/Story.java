@@ -201,7 +201,13 @@ final class Story {
 
         Message renew() {
             var report = new Report(
-                    listing.campaign(), listing.generation(), used * DOLLAR, returned * DOLLAR, wanted * DOLLAR, false);
+                    listing.campaign(),
+                    listing.generation(),
+                    used * DOLLAR,
+                    returned * DOLLAR,
+                    wanted * DOLLAR,
+                    false,
+                    Long.MAX_VALUE);
             var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report));
             var all = new Allotment(listing.campaign(), listing.generation(), Long.MAX_VALUE, Long.MAX_VALUE);
             Message answer = ((Result.Answer) apply(new Command.Renew("broker", renewal, List.of(all)))).message();

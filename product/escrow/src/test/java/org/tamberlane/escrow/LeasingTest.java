@@ -83,10 +83,11 @@ class LeasingTest {
     }
 
     @Test
-    void whatASilentBidderHeldCountsAsUsed() {
+    void whatASilentBidderHeldIsReportedAsUsedAsSoonAsItsLeaseExpires() {
         rig.lost = hop -> !hop.withLedger();
-        rig.run(Terms.LEASE_MILLIS + 6_000);
+        rig.run(Terms.LEASE_MILLIS + 300);
         assertThat(rig.usedNanos).isEqualTo(BID);
+        assertThat(rig.usedStampMillis).isEqualTo(rig.wallet.permit().stampMillis());
     }
 
     @Test

@@ -34,6 +34,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     long nowNanos = -9_000 * Terms.NANOS_PER_MILLI;
 
     long usedNanos;
+    long usedStampMillis;
 
     record Hop(String broker, boolean withLedger, Message message) {}
 
@@ -115,6 +116,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     @Override
     public void reported(Lease<Account> lease, Account account, long newlyUsedNanos, long newlyReturnedNanos) {
         usedNanos += newlyUsedNanos;
+        usedStampMillis = Math.max(usedStampMillis, newlyUsedNanos > 0 ? account.usedStampMillis : 0);
         if (account.unmetNanos() > 0 && account.generation == listings.get(0).generation()) {
             lease.grant(account, account.unmetNanos());
         }

@@ -109,7 +109,7 @@ final class Leases implements Grantor<LedgerAccount> {
             Lease<LedgerAccount> lease, LedgerAccount account, long newlyUsedNanos, long newlyReturnedNanos) {
         account.bookReport();
         if (newlyUsedNanos > 0) {
-            periods.use(account, lease.newestStampMillis(), newlyUsedNanos);
+            periods.use(account, account.usedStampMillis, newlyUsedNanos);
         }
         account.rebalance(0);
     }

@@ -35,7 +35,7 @@ public final class LedgerAccount extends Account {
         this.book = book;
         this.day = day;
         this.lease = lease;
-        this.booked = new Report(campaign, generation, 0, 0, 0, false);
+        this.booked = new Report(campaign, generation, 0, 0, 0, false, 0);
     }
 
     public CampaignBook book() {
@@ -67,7 +67,7 @@ public final class LedgerAccount extends Account {
     /** Must follow each change of the reported totals. */
     void bookReport() {
         book.beforeChange();
-        booked = new Report(campaign, generation, usedNanos, returnedNanos, wantedNanos, urgent);
+        booked = new Report(campaign, generation, usedNanos, returnedNanos, wantedNanos, urgent, 0);
     }
 
     /** Dates newly used money, and says whether the period is new to this account. */

@@ -32,7 +32,10 @@ final class Pool extends HeldAccount {
     }
 
     void onReport(Loan loan, long newlyUsedNanos, long newlyReturnedNanos, long nowNanos) {
-        usedNanos += newlyUsedNanos;
+        if (newlyUsedNanos > 0) {
+            usedNanos += newlyUsedNanos;
+            usedStampMillis = Math.max(usedStampMillis, loan.usedStampMillis);
+        }
         lentNanos -= newlyUsedNanos + newlyReturnedNanos;
         recentUse.add(newlyUsedNanos, nowNanos);
         (loan.urgent ? urgentLoans : standingLoans).place(loan);

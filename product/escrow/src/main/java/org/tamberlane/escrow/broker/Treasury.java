@@ -158,14 +158,14 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
         Pool pool = loan.pool;
         pool.onReport(loan, newlyUsedNanos, newlyReturnedNanos, nowNanos);
         balance(pool, nowNanos);
-        if (pool.isRecalled()) {
-            if (newlyUsedNanos > 0) {
+        if (pool.isRecalled() && loan.unspentNanos() == 0) {
+            lease.remove(loan);
+        }
+        if (newlyUsedNanos > 0) {
+            // A recall, and a dead bidder's money, have deadlines to meet.
+            if (pool.isRecalled() || lease.hasEnded()) {
                 report(pool);
             }
-            if (loan.unspentNanos() == 0) {
-                lease.remove(loan);
-            }
-        } else if (newlyUsedNanos > 0) {
             reviewLater(pool, nowNanos);
         }
     }

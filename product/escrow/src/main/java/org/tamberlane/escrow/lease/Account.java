@@ -12,6 +12,9 @@ public class Account {
     public long usedNanos;
     public long returnedNanos;
 
+    /** The newest stamp under which any of the used money may have been spent. */
+    public long usedStampMillis;
+
     /** The total that the holder wants granted. Nothing is granted beyond it. */
     public long wantedNanos;
 

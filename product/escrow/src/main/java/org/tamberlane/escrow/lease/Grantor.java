@@ -9,7 +9,7 @@ public interface Grantor<A extends Account> {
     A open(Lease<A> lease, int campaign, int generation);
 
     /**
-     * An account's totals have just changed. The money newly used was spent under {@link Lease#newestStampMillis} at
+     * An account's totals have just changed. The money newly used was spent under {@link Account#usedStampMillis} at
      * the latest.
      */
     void reported(Lease<A> lease, A account, long newlyUsedNanos, long newlyReturnedNanos);

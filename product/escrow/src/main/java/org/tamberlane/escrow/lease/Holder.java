@@ -83,7 +83,8 @@ public abstract class Holder<A extends HeldAccount> {
                         each.usedNanos,
                         each.returnedNanos,
                         each.wantedNanos,
-                        each.urgent));
+                        each.urgent,
+                        each.usedStampMillis));
         if (changed.size() > LARGE_RENEWAL || lastReply == 0) {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);

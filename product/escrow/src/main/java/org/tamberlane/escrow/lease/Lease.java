@@ -169,6 +169,7 @@ public final class Lease<A extends Account> {
                 || report.wantedNanos() != account.wantedNanos
                 || report.urgent() != account.urgent) {
             account.urgent = report.urgent();
+            account.usedStampMillis = Math.min(report.usedStampMillis(), newestStampMillis);
             update(account, used, returned, report.wantedNanos(), grantor);
         }
         return true;
@@ -178,6 +179,7 @@ public final class Lease<A extends Account> {
         ended = true;
         for (A account : List.copyOf(accounts.values())) {
             long rest = account.unspentNanos();
+            account.usedStampMillis = newestStampMillis;
             update(account, restIsUsed ? rest : 0, restIsUsed ? 0 : rest, 0, grantor);
         }
     }

@@ -5,6 +5,13 @@ package org.tamberlane.escrow.message;
  *
  * @param wantedNanos the total that it wants granted; the only total that may fall
  * @param urgent requests are waiting for that money, which otherwise would only stand ready
+ * @param usedStampMillis the newest stamp under which any of the used money may have been spent
  */
 public record Report(
-        int campaign, int generation, long usedNanos, long returnedNanos, long wantedNanos, boolean urgent) {}
+        int campaign,
+        int generation,
+        long usedNanos,
+        long returnedNanos,
+        long wantedNanos,
+        boolean urgent,
+        long usedStampMillis) {}

@@ -117,6 +117,9 @@ final class Purse extends Holder<Slice> {
         long wantedBefore = slice.wantedNanos;
         boolean urgentBefore = slice.urgent;
         long newlyUsed = slice.collectUsed();
+        if (newlyUsed > 0) {
+            slice.usedStampMillis = stampMillis();
+        }
         if (slice.isRecalled()) {
             slice.giveBack(Long.MAX_VALUE);
         } else {

@@ -17,11 +17,11 @@ public final class Parts {
     public static void writeReport(WireWriter out, Report report) {
         out.number(report.campaign()).number(report.generation());
         out.number(report.usedNanos()).number(report.returnedNanos()).number(report.wantedNanos());
-        out.flag(report.urgent());
+        out.flag(report.urgent()).number(report.usedStampMillis());
     }
 
     public static Report readReport(WireReader in) {
-        return new Report(in.index(), in.index(), in.amount(), in.amount(), in.amount(), in.flag());
+        return new Report(in.index(), in.index(), in.amount(), in.amount(), in.amount(), in.flag(), in.amount());
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {

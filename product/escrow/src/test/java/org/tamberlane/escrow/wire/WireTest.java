@@ -24,7 +24,7 @@ class WireTest {
         return List.of(
                 new Message.Open(1, -2, "holder", "region"),
                 new Message.Opened(1, Long.MIN_VALUE, 3),
-                new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true))),
+                new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
                 new Message.Reply(
                         1,
                         2,
