@@ -12,7 +12,7 @@ them, no-bids included.
 |---|---|
 | Time the answer when the generator reads it | Invents late bids: any pause of the generator longer than `tmax` looks like one. Not built. |
 | The JDK's selector, recording when each socket was last known to be empty | Portable, but gives an interval. Every bid during a pause of the generator becomes doubtful, and on a busy machine those are the moments that matter. Not built. |
-| The kernel's receive time (`SO_TIMESTAMPNS`) | Exact. Neither the JDK nor Netty hands it over for TCP, so it takes nine libc calls through the foreign function API, and Linux. **Chosen.** |
+| The kernel's receive time (`SO_TIMESTAMPNS`) | Exact, with one exception (below). Neither the JDK nor Netty hands it over for TCP, so it takes nine libc calls through the foreign function API, and Linux. **Chosen.** |
 
 The send has no kernel time, since reading it from the error queue would add a system call to each request. The clock is
 read on both sides of the write instead. A bid is late if it arrived more than `tmax` after the write returned.
@@ -38,3 +38,15 @@ meet exactly the same auctions with its own bids.
 - **The generator's own speed counted requests that it had skipped.** An overloaded run showed 103,000 requests per
   CPU-second when 34,000 had been sent. It showed up only beside wrk, which made 66,000 on the same server.
 - **25,000 requests a second for each thread was too many** on a shared machine. It is now 15,000.
+- **Kernel times can invent a late bid after all.** Linux merges a FIN into unread data and gives both the FIN's time. In a
+  probe, data sent at 0 ms and a close at 300 ms were stamped 311 ms. Two fault runs showed 6 or 7 late bids, all from a
+  bidder that was killed while the generator was stalled. A slow answer with the end of the stream right behind it is
+  now recorded as undecided, neither late nor on time.
+
+## Its speed
+
+The aim was 80,000 requests per CPU-second, and it is missed. In `bench` at 100,000 requests a second on a quiet 32-core
+EPYC VM it makes 21,000–23,000, with seven threads, while the floor server makes 40,000. Saturating one thread on a busy
+Xeon VM gave 34,000, against wrk's 66,000 with one fixed body. A profile put about 70% of the samples in the method
+that makes the send, which on loopback also delivers the packet and wakes the server. Sleeping between requests is the
+likely cause of the rest of the gap in `bench`; a longer sleep, or batching sends through io_uring, is untried.

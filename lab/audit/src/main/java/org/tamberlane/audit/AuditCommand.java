@@ -60,7 +60,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
                 audit().summarise(records, Detail.COMPACT).write(summaryFile);
                 return 0;
             }
-            Report report = audit().judge(records, new AdminApi(new AdminClient(admin.urls(), admin.token())));
+            Report report = audit().judge(records, new AdminApi(AdminClient.of(admin)));
             report.print(spec.commandLine().getOut());
             return report.violated() ? 1 : 0;
         } catch (IOException failure) {

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.ClusterFile;
 
 /** Calls the admin API as any client would, in JSON Lines. After a failure it turns to the next address. */
@@ -18,17 +19,26 @@ public final class AdminClient {
     private static final String JSON_LINES = "application/x-ndjson";
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(5))
-            .build();
+    private final HttpClient http;
     private final List<URI> addresses;
     private final String token;
     private volatile int current;
 
     public AdminClient(List<URI> addresses, String token) {
+        this(addresses, token, HttpClient.newBuilder());
+    }
+
+    private AdminClient(List<URI> addresses, String token, HttpClient.Builder client) {
+        this.http = client.version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(Duration.ofSeconds(5))
+                .build();
         this.addresses = List.copyOf(addresses);
         this.token = token;
+    }
+
+    public static AdminClient of(AdminOptions options) {
+        return new AdminClient(
+                options.urls(), options.token(), HttpClient.newBuilder().sslContext(options.sslContext()));
     }
 
     public static AdminClient of(ClusterFile cluster) {

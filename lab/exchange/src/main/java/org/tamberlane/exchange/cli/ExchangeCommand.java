@@ -174,7 +174,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
     }
 
     private void prepareCampaigns(WorkloadSpec spec, PrintWriter out) throws IOException, InterruptedException {
-        var campaigns = new Campaigns(new AdminClient(adminOptions.urls(), adminOptions.token()));
+        var campaigns = new Campaigns(AdminClient.of(adminOptions));
         if (load == null ? campaigns.isEmpty() : load) {
             out.printf(Locale.ROOT, "Loading %,d campaigns%n", spec.campaigns());
             campaigns.load(new Workload(spec).campaigns());

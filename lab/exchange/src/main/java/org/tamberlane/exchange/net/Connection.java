@@ -8,6 +8,7 @@ import org.tamberlane.exchange.record.Event;
 /** One keep-alive connection of a {@link Pool}, which pairs responses with the calls sent on it. */
 final class Connection implements Sockets.Listener {
     private static final long CONNECT_PATIENCE_MICROS = 5_000_000;
+    private static final long SLOW_ANSWER_MICROS = 50_000;
     private static final byte[] NOTHING = {};
 
     private final Pool pool;
@@ -82,7 +83,13 @@ final class Connection implements Sockets.Listener {
                 close(Event.UNREADABLE);
                 return;
             }
-            awaited.remove().answered(head.status(), bytes, head.bodyStart(), head.bodyEnd(), kernelMicros);
+            Call call = awaited.remove();
+            if (kernelMicros - call.writtenMicros > SLOW_ANSWER_MICROS && sockets.peerHasClosed(fd)) {
+                // The kernel gives unread bytes the time of a FIN that follows them, so this answer may have been
+                // prompt.
+                call.writtenMicros = kernelMicros;
+            }
+            call.answered(head.status(), bytes, head.bodyStart(), head.bodyEnd(), kernelMicros);
             pool.answered(this);
             position = head.bodyEnd();
         }

@@ -24,6 +24,7 @@ public final class Sockets implements AutoCloseable {
     private static final int SO_TIMESTAMPNS = 35;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_NODELAY = 1;
+    private static final int MSG_PEEK = 2;
     private static final int MSG_NOSIGNAL = 0x4000;
     private static final int EPOLL_CTL_ADD = 1;
     private static final int EPOLL_CTL_MOD = 3;
@@ -109,6 +110,15 @@ public final class Sockets implements AutoCloseable {
         try {
             return (long) Libc.SEND.invokeExact(fd, MemorySegment.ofArray(bytes), (long) length, MSG_NOSIGNAL)
                     == length;
+        } catch (Throwable t) {
+            throw failure(t);
+        }
+    }
+
+    /** Whether the peer's end of stream is next to be read. */
+    boolean peerHasClosed(int fd) {
+        try {
+            return (long) Libc.RECVMSG.invokeExact(fd, message, MSG_PEEK) == 0;
         } catch (Throwable t) {
             throw failure(t);
         }

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param exchange the name under which it was sent
  * @param writtenMicros read just after its last byte was written. It left between {@code sentMicros} and this, and the
- *     two are far apart only if the generator was paused
+ *     two are far apart only if the generator was paused. It is {@code endMicros} if the bidder's closing of the
+ *     connection may have overwritten the answer's receive time
  */
 public record Answer(
         int stream,

@@ -46,6 +46,20 @@ class PoolTest {
     }
 
     @Test
+    void aPromptAnswerIsNotMadeLateByACloseThatFollowsIt() throws Exception {
+        connect(1);
+        Probe call = sent();
+        peer.getInputStream().readNBytes("GET / HTTP/1.1\r\n\r\n".length());
+        reply(NO_CONTENT);
+        Thread.sleep(300);
+        peer.close();
+        turnUntil(call::ended);
+
+        assertThat(call.status).isEqualTo(204);
+        assertThat(call.endMicros - call.writtenMicros).isLessThan(300_000);
+    }
+
+    @Test
     void aConnectionCarriesOneRequestAtATime() throws Exception {
         connect(1);
         Probe first = sent();
