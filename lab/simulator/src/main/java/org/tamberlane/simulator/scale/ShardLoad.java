@@ -132,7 +132,7 @@ final class ShardLoad {
         for (int number : numbers) {
             long used = number < busyCampaigns ? usedNanos[broker][number] : 0;
             long wanted = used + (number < busyCampaigns ? BUSY_NANOS : STANDING_NANOS);
-            reports.add(new Report(number, 1, used, 0, wanted, false));
+            reports.add(new Report(number, 1, used, 0, wanted, false, Long.MAX_VALUE));
             allotments.add(new Allotment(number, 1, wanted, Long.MAX_VALUE));
         }
         long sequence = ++renewals[broker];
