@@ -41,7 +41,7 @@ It was left out: a counter with no latency needs no grace, and delivery should b
 
 The first version read each candidate's targeting. A benchmark's audit of 1.7 M requests then took 270 s on a busy machine.
 Testing size, floor and pace first was not enough (2 M requests still took over 100 s, a third of it probing sets of
-segments), so the lists now carry hashed bits for sizes and segments.
+segments), so the lists now carry hashed bits for sizes and segments. That took 29 CPU-seconds for the same 2 M, on one thread of a saturated machine.
 
 A central counter cannot be rebuilt from summaries. Giving each machine a share of each budget was considered, but
 budgets of 2 to 40 bids do not divide by 30. Merged summaries therefore report no delivery.

@@ -26,12 +26,19 @@ came back 343.5 s after the cut, with 340 s allowed. From the timings and the co
 bidder's lease to expire, and up to 5 s more to report its leftover as used. The ledger dates that by the broker's stamp at
 that moment, and adds the permit (1.5 s), the period (up to 5 s) and the grace (15 s). That is up to 36.5 s of the 40,
 so an election or a frozen bidder's last renewal can use up the rest. A lost broker's money took the window plus about 21 s.
+A broker now reports an expired lease at once, with the stamp that it last gave that bidder. The table below is from before that change.
 
 **The exchange could invent late bids.** Two runs showed 6 and 7 bids about 190 ms late, at the moment of a kill. The
 first guess was a bidder thread that had lost its processor inside the guarded send. But in the run that was examined, ten answers had
 arrived in reverse order, 10 µs apart, as when a dying process's sockets are closed. Linux merges a FIN into unread data and
 overwrites its receive time. A probe confirmed it: bytes sent at 0 ms and closed at 300 ms were stamped 311 ms, and
-0.05 ms without the close. It needs the generator to stall across the kill. Such an answer's time is unknown, so it should count as undecided.
+0.05 ms without the close. It needs the generator to stall across the kill. Such an answer's time is unknown, so it now counts as undecided.
+
+**Late bids on new connections, not explained.** In the full-disk run, before any fault, 23 bids were late; those examined took 86 to 92 ms
+with 80 ms allowed. The guard was on, and the exchange was still opening its connections. One bidder gave no-bids
+until 59 ms after a burst of requests, fell silent for 33 ms, and then bid on requests of the same burst. So it took them to be
+at least 20 ms younger than they were. The suspects are the arrival clock of a connection just accepted, and a starved
+kernel that delivered loopback packets late. Neither has been tested.
 
 **The audit blamed rightful write-offs**; see [auditing-from-outside.md](auditing-from-outside.md).
 
@@ -46,3 +53,14 @@ Seed 4711. No run overspent, or lost or doubled an acknowledged win.
 | Region lost for good | 94,882 | 18,609 | 0 | 734 ms | 320.2 s |
 | Replica restarted while a region is down | 138,732 | 27,204 | 0 | 895 ms | 321.4 s |
 | Overlapping faults, two shards | 205,517 | 40,140 | 7, at a kill | 782 ms | **343.5 s** |
+| Each role killed | 90,332 | 17,789 | 0 | 420 ms | 330.4 s |
+| Frozen for 50 ms to 3 s | 56,182 | 10,932 | 0 | 887 ms | 326.9 s |
+| Brief partitions | 52,509 | 10,053 | 0 | 980 ms | 324.1 s |
+| Partition longer than the window | 181,534 | 34,690 | 0 | 170 ms | 317.7 s |
+| Empty disk, old disk | 76,903 | 15,093 | 0 | 323 ms | |
+| Old disk with lagging peers | 51,772 | 9,990 | 0 | 656 ms | |
+| Corrupt log, snapshot and win log | 84,005 | 16,586 | 0 | 355 ms | |
+| Full disk | 78,985 | 15,365 | **23** | 1.2 s | 318.7 s |
+| Wall clocks wrong by a day | 128,705 | 25,390 | 0 | 834 ms | 332.1 s |
+
+In the first five, load ran to the end. In the rest it stopped 50 s after the bulk pause.
