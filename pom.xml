@@ -19,6 +19,7 @@
     <module>product/auction</module>
     <module>product/http</module>
     <module>product/node</module>
+    <module>product/status</module>
     <module>product/consensus</module>
     <module>product/admin</module>
     <module>product/ledger</module>

@@ -30,5 +30,10 @@
       <artifactId>tamberlane-node</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-status</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

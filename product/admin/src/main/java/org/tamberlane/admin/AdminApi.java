@@ -5,26 +5,46 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
+import org.tamberlane.admin.console.ConsoleRoutes;
+import org.tamberlane.admin.delivery.DeliveryRoutes;
+import org.tamberlane.admin.delivery.Funnels;
+import org.tamberlane.admin.delivery.SearchRoutes;
 import org.tamberlane.admin.finance.BudgetChangeRoutes;
 import org.tamberlane.admin.finance.SpendRoutes;
 import org.tamberlane.admin.finance.WinRoutes;
 import org.tamberlane.admin.fleet.BiddingRoutes;
+import org.tamberlane.admin.fleet.FleetBoard;
+import org.tamberlane.admin.fleet.NodeRoutes;
+import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Router;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.status.StatusFrame;
 
 /** The admin API, which every ledger node serves. It blocks, so its server needs a thread for each request. */
 public final class AdminApi implements HttpHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
+
     private final List<Route> routes;
     private final Router router;
+    private final FleetBoard board = new FleetBoard();
+    private final Funnels funnels;
+    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("status").factory());
 
     /** {@code fleet} gives the configuration now in force, so that tokens can change without a restart. */
-    public AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet) {
+    public AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet, Replicas replicas) {
         var shards = new Shards(List.copyOf(shardsInOrder));
+        funnels = new Funnels(shards, InstantSource.system());
         routes = Stream.of(
                         new CampaignRoutes(shards).routes(),
                         new BulkRoutes(shards).routes(),
@@ -32,6 +52,10 @@ public final class AdminApi implements HttpHandler {
                         new WinRoutes(shards).routes(),
                         new BudgetChangeRoutes(shards).routes(),
                         new BiddingRoutes(shards, fleet).routes(),
+                        new NodeRoutes(board, replicas, fleet).routes(),
+                        new DeliveryRoutes(shards, funnels, board, fleet).routes(),
+                        new SearchRoutes(shards).routes(),
+                        ConsoleRoutes.routes(),
                         List.of(Route.resource("/v1/openapi.yaml", "application/yaml", AdminApi.class, "openapi.yaml")))
                 .flatMap(List::stream)
                 .toList();
@@ -41,6 +65,30 @@ public final class AdminApi implements HttpHandler {
     @Override
     public void handle(HttpExchange exchange) throws IOException {
         router.handle(exchange);
+    }
+
+    /** Takes a broker's status, and never blocks. */
+    public void hear(StatusFrame status) {
+        status.nodes().forEach(board::hear);
+        status.matches().forEach(funnels::hear);
+    }
+
+    /** Starts digesting what is heard, each second. */
+    public void start() {
+        var _ = ticker.scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
+    }
+
+    public void stop() {
+        ticker.shutdown();
+    }
+
+    void tick() {
+        try {
+            board.tick();
+            funnels.tick();
+        } catch (RuntimeException e) {
+            LOG.warn("A second of the funnel's counts was lost", e);
+        }
     }
 
     List<Route> routes() {

@@ -105,6 +105,46 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Spend"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}/funnel:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: Why a campaign is or is not bidding
+      x-role: read
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Funnel"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}/money:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: Where a campaign's money is now, and its plan for the day
+      x-role: read
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MoneyNow"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaign-search:
+    get:
+      summary: Find campaigns, with today's spend
+      x-role: read
+      parameters:
+        - {name: q, in: query, description: "Part of an id or advertiser, in any case", schema: {type: string}}
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+        - {name: sort, in: query, schema: {enum: [charged, budget, id], default: charged}}
+        - {name: page, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Found"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/spend:
     get:
       summary: Every campaign's spend, by default on its current day
@@ -196,6 +236,26 @@ paths:
                 exchange: {type: [string, "null"]}
       responses:
         "200": {$ref: "#/components/responses/Bidding"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes:
+    get:
+      summary: The fleet as this ledger node sees it; answers without a leader
+      x-role: read
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Nodes"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/traffic:
+    get:
+      summary: Traffic, latency and no-bid reasons by region; answers without a leader
+      x-role: read
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FleetTraffic"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
@@ -424,6 +484,136 @@ components:
         written_off: {$ref: "#/components/schemas/Dollars"}
         flags: {type: array, items: {type: string}}
         cursor: {type: string, description: "Pass it as after, at any node, to go on from the next line"}
+    Stages:
+      type: object
+      description: Impressions. matched is the sum of the rest, of which only bid is exact
+      required: [matched, inactive, outbid, paced, out_of_money, bid]
+      properties:
+        matched: {$ref: "#/components/schemas/Count"}
+        inactive: {$ref: "#/components/schemas/Count"}
+        outbid: {$ref: "#/components/schemas/Count"}
+        paced: {$ref: "#/components/schemas/Count"}
+        out_of_money: {$ref: "#/components/schemas/Count"}
+        bid: {$ref: "#/components/schemas/Count"}
+    Funnel:
+      allOf: [{$ref: "#/components/schemas/Stages"}]
+      unevaluatedProperties: false
+      required: [campaign, day, summary, problems, since, won, recent]
+      properties:
+        campaign: {$ref: "#/components/schemas/Id"}
+        day: {$ref: "#/components/schemas/Day"}
+        summary: {type: string}
+        problems:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [code, detail]
+            properties:
+              code:
+                enum: [paused, archived, not_started, ended, outside_hours, budget_too_small, total_budget_spent,
+                  daily_budget_spent, budget_held, all_blocked, unknown_exchanges, stopped, no_bidders]
+              detail: {type: string}
+        since: {$ref: "#/components/schemas/Time", description: "The start of its day, or of this node if that is later"}
+        won: {$ref: "#/components/schemas/Count", description: All of the day's wins}
+        recent: {$ref: "#/components/schemas/Stages", description: The last one to two minutes}
+    MoneyNow:
+      type: object
+      additionalProperties: false
+      required: [campaign, day, time, day_start, day_end, budget, charged, awaiting_outcome, leased, free, charged_all_days, plan]
+      properties:
+        campaign: {$ref: "#/components/schemas/Id"}
+        day: {$ref: "#/components/schemas/Day"}
+        time: {$ref: "#/components/schemas/Time"}
+        day_start: {$ref: "#/components/schemas/Time"}
+        day_end: {$ref: "#/components/schemas/Time"}
+        budget: {$ref: "#/components/schemas/Dollars"}
+        charged: {$ref: "#/components/schemas/Dollars"}
+        awaiting_outcome: {$ref: "#/components/schemas/Dollars"}
+        leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
+        free: {$ref: "#/components/schemas/Dollars"}
+        charged_all_days: {$ref: "#/components/schemas/Dollars"}
+        planned: {$ref: "#/components/schemas/Dollars", description: What the plan has by now}
+        plan:
+          type: array
+          description: Empty unless pacing is even
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, planned]
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              planned: {$ref: "#/components/schemas/Dollars"}
+    Found:
+      type: object
+      description: The amounts are sums over all that were found
+      additionalProperties: false
+      required: [found, budget, charged, held, campaigns]
+      properties:
+        found: {$ref: "#/components/schemas/Count"}
+        budget: {$ref: "#/components/schemas/Dollars"}
+        charged: {$ref: "#/components/schemas/Dollars"}
+        held: {$ref: "#/components/schemas/Dollars"}
+        campaigns:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, advertiser, status, pacing, bid_cpm, budget, charged, held]
+            properties:
+              id: {$ref: "#/components/schemas/Id"}
+              advertiser: {type: string}
+              status: {$ref: "#/components/schemas/Status"}
+              pacing: {enum: [even, asap]}
+              bid_cpm: {$ref: "#/components/schemas/Dollars"}
+              budget: {$ref: "#/components/schemas/Dollars"}
+              charged: {$ref: "#/components/schemas/Dollars"}
+              held: {$ref: "#/components/schemas/Dollars"}
+    Nodes:
+      type: object
+      additionalProperties: false
+      required: [seen_from, nodes]
+      properties:
+        seen_from: {type: string}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, role, region, state]
+            properties:
+              name: {type: string}
+              role: {enum: [ledger, broker, bidder]}
+              region: {type: string}
+              state: {enum: [ready, unready, up, silent], description: up is another ledger node that answers this one}
+              problems: {type: array, items: {type: string}}
+              silent_seconds: {$ref: "#/components/schemas/Count"}
+              leads_shards: {type: array, items: {$ref: "#/components/schemas/Count"}}
+              traffic: {$ref: "#/components/schemas/Traffic"}
+    FleetTraffic:
+      type: object
+      additionalProperties: false
+      required: [fleet, regions]
+      properties:
+        fleet: {$ref: "#/components/schemas/Traffic"}
+        regions: {type: object, additionalProperties: {$ref: "#/components/schemas/Traffic"}}
+    Traffic:
+      type: object
+      description: Counts are for one second
+      additionalProperties: false
+      required: [requests, bids, wins, p50_ms, p99_ms, no_bids]
+      properties:
+        requests: {$ref: "#/components/schemas/Count"}
+        bids: {$ref: "#/components/schemas/Count"}
+        wins: {$ref: "#/components/schemas/Count", description: "Win notices saved, repeats included"}
+        p50_ms: {type: number}
+        p99_ms: {type: number}
+        no_bids: {type: object, description: By reason, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        history:
+          type: object
+          description: A value for each of the last 120 seconds, oldest first
+          required: [requests, bids, wins, p99_ms]
+          additionalProperties: {type: array, items: {type: number}}
     RefusedNotices:
       type: object
       additionalProperties: false

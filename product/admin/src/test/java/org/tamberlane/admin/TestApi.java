@@ -20,10 +20,14 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.status.NodeReport;
+import org.tamberlane.status.Traffic;
 
 /** The admin API on a loopback port, over two shards in memory. */
 final class TestApi implements AutoCloseable {
@@ -83,7 +87,8 @@ final class TestApi implements AutoCloseable {
             Files.writeString(dir.resolve(role), token(role));
         }
         FleetConfig fleet = FleetConfig.read(Files.writeString(dir.resolve("fleet.yaml"), FLEET));
-        api = new AdminApi(shards, () -> fleet);
+        var self = new NodeReport("ledger", Role.LEDGER, "east", List.of(), Traffic.NONE);
+        api = new AdminApi(shards, () -> fleet, new Replicas(() -> self, List::of, () -> List.of("ledger", "")));
         setWallTime(START);
         shards.forEach(Shard::catchUp);
         System.setProperty("sun.net.httpserver.nodelay", "true");

@@ -11,6 +11,7 @@ import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.Catalog;
+import org.tamberlane.bidder.bid.Funnel;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeDesk;
@@ -25,6 +26,8 @@ import org.tamberlane.node.Service;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.BidderTemplate;
 import org.tamberlane.node.config.HttpsFiles;
+import org.tamberlane.status.MatchCounts;
+import org.tamberlane.status.Reporter;
 
 /** The bidder process: how its parts are wired, when it is ready, and how it stops. */
 final class Bidder implements Service {
@@ -54,7 +57,8 @@ final class Bidder implements Service {
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         catalog = new Catalog(node.fleet().shards(), indexer::start);
         uplink = new Uplink(node, catalog::listenerFor);
-        var parts = new BidderParts(region, node.fleet().winWindow(), catalog, uplink.wallets(), (_, _, _) -> {});
+        var matches = new MatchCounts(node.fleet().shards());
+        var parts = new BidderParts(region, node.fleet().winWindow(), catalog, uplink.wallets(), Funnel.into(matches));
         var meters = new Meters(node.metrics());
         var threads = new AtomicInteger();
         try {
@@ -68,6 +72,7 @@ final class Bidder implements Service {
         node.readiness().add("bids", this::whyNoBids);
         node.readiness().add("notices", this::whyNoNotices);
         addGauges(meters);
+        Reporter.startForBidder(node, matches, uplink::sendStatus);
         Thread.ofPlatform()
                 .daemon()
                 .name("rehearsal")

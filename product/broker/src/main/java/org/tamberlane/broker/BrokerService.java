@@ -19,6 +19,8 @@ import org.tamberlane.node.Service;
 import org.tamberlane.node.config.BrokerConfig;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.link.Dialer;
+import org.tamberlane.status.Reporter;
+import org.tamberlane.status.StatusFrame;
 
 /** Gives a {@link Broker} its links and its clock. Only the links' thread touches it. */
 final class BrokerService implements Service {
@@ -65,7 +67,9 @@ final class BrokerService implements Service {
                 .help("Live leases that bidders hold from this broker, over all shards.")
                 .callback(gauge -> gauge.call(bidderLeases))
                 .register(node.metrics());
-        node.links().listen(node.self().listenOn(node.self().linkPort()), bidders.accepting(broker::fromBidder));
+        var fromBidders = StatusFrame.divert(
+                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
+        node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet().ledgers());
         node.onReload(fleet -> dial(fleet.ledgers()));
         var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);

@@ -58,6 +58,14 @@ final class Peers implements Outbox {
         traffic.dropped().inc();
     }
 
+    void broadcast(byte[] frame) {
+        for (Link link : linksByName.values()) {
+            if (link.send(frame)) {
+                traffic.sentBytes().inc(frame.length);
+            }
+        }
+    }
+
     private LinkListener listener(Function<Link, String> naming, Inbox inbox) {
         return new LinkListener() {
             @Override

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.AdminApi;
+import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Router;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
@@ -25,10 +27,14 @@ import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.status.NodeReport;
+import org.tamberlane.status.StatusFrame;
+import org.tamberlane.status.Traffic;
 
 /** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
 public final class Ledger implements Service {
     private final Replica<List<Result>> replica;
+    private final AdminApi admin;
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<WallClock> clocks = new ArrayList<>();
     private final List<Succession> successions = new ArrayList<>();
@@ -62,8 +68,11 @@ public final class Ledger implements Service {
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
         metrics.watch(shards, replica);
-        node.links().listen(self.listenOn(self.linkPort()), inbound);
-        node.http().createContext("/", new AdminApi(shards, node::fleet));
+        var replicas = new Replicas(() -> NodeReport.of(node, Traffic.NONE), replica::reachablePeers, this::leaders);
+        admin = new AdminApi(shards, node::fleet, replicas);
+        admin.start();
+        node.links().listen(self.listenOn(self.linkPort()), StatusFrame.divert(admin::hear, inbound));
+        node.http().createContext("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers).routes();
         node.http()
                 .createContext(
@@ -78,6 +87,7 @@ public final class Ledger implements Service {
     }
 
     void close() throws IOException {
+        admin.stop();
         clocks.forEach(WallClock::close);
         successions.forEach(Succession::close);
         for (HostedShard shard : shards) {
@@ -85,6 +95,12 @@ public final class Ledger implements Service {
             shard.books().winLog().close();
         }
         replica.close();
+    }
+
+    private List<String> leaders() {
+        return shards.stream()
+                .map(shard -> Objects.toString(shard.log().status().leader(), ""))
+                .toList();
     }
 
     private static ReplicaSettings replicaSettings(FleetConfig fleet, LedgerConfig self, long snapshotEveryBytes) {

@@ -1,5 +1,6 @@
 package org.tamberlane.node;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,13 @@ public final class Readiness {
 
     public boolean isDraining() {
         return draining;
+    }
+
+    /** Each failing check's name and reason. */
+    public List<String> problems() {
+        return names().stream()
+                .flatMap(name -> whyNotReady(name).map(reason -> name + ": " + reason).stream())
+                .toList();
     }
 
     void startDraining() {

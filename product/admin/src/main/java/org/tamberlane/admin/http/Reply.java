@@ -17,6 +17,9 @@ public final class Reply {
     Reply(HttpExchange exchange) {
         this.exchange = exchange;
         header("X-Content-Type-Options", "nosniff");
+        header(
+                "Content-Security-Policy",
+                "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
         header("Cache-Control", "no-store");
     }
 

@@ -1,9 +1,22 @@
 package org.tamberlane.bidder.bid;
 
 import org.tamberlane.auction.MatchOutcome;
+import org.tamberlane.status.MatchCounts;
 
 /** Hears what became of the impressions that campaigns matched, from every bidding thread. */
 @FunctionalInterface
 public interface Funnel {
     void count(Listed campaign, MatchOutcome outcome, int impressions);
+
+    static Funnel into(MatchCounts counts) {
+        return (campaign, outcome, impressions) -> counts.add(
+                campaign.shard(),
+                campaign.number(),
+                switch (outcome) {
+                    case BID -> MatchCounts.End.BID;
+                    case OUTBID -> MatchCounts.End.OUTBID;
+                    case NO_MONEY -> MatchCounts.End.UNFUNDED;
+                },
+                impressions);
+    }
 }

@@ -109,6 +109,14 @@ public final class Uplink implements AutoCloseable {
         }
     }
 
+    /** To the broker that holds the first shard's lease, if it is connected. Call it on the links' thread. */
+    public void sendStatus(byte[] frame) {
+        Dialer dialer = dialersByBroker.get(wallets.getFirst().broker());
+        if (dialer != null && dialer.isConnected()) {
+            dialer.send(frame);
+        }
+    }
+
     private void send(String broker, Message message) {
         Dialer dialer = dialersByBroker.get(broker);
         if (dialer != null && dialer.isConnected()) {

@@ -1,0 +1,108 @@
+package org.tamberlane.admin.delivery;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.fleet.FleetBoard;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.books.pacing.Plan;
+import org.tamberlane.books.report.Standing;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.node.config.FleetConfig;
+
+/** How one campaign's day is going: why it is or is not bidding, and where its money is. */
+public record DeliveryRoutes(Shards shards, Funnels funnels, FleetBoard board, Supplier<FleetConfig> fleet) {
+    private static final int PLAN_STEPS = 48;
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/campaigns/{id}/funnel", this::funnel),
+                Route.get("/v1/campaigns/{id}/money", this::money));
+    }
+
+    private void funnel(Call call) throws IOException {
+        Situation situation = situation(call.id());
+        Standing standing = situation.standing();
+        Funnels.Funnel funnel = funnels.of(call.id(), (int) standing.day().toEpochDay());
+        var diagnosis = new Diagnosis(situation, fleet.get(), board.liveBidders());
+        ObjectNode json = heading(situation).put("summary", diagnosis.summary(funnel.recent()));
+        ArrayNode problems = json.putArray("problems");
+        diagnosis
+                .obstacles()
+                .forEach(each -> problems.addObject().put("code", each.code()).put("detail", each.detail()));
+        json.put("since", time(Math.max(standing.dayStartMillis(), funnels.startMillis())));
+        funnel.today().writeTo(json).put("won", standing.wins());
+        funnel.recent().writeTo(json.putObject("recent"));
+        call.reply().json(200, json);
+    }
+
+    private void money(Call call) throws IOException {
+        Situation situation = situation(call.id());
+        Standing standing = situation.standing();
+        ObjectNode json = heading(situation)
+                .put("time", time(situation.wallMillis()))
+                .put("day_start", time(standing.dayStartMillis()))
+                .put("day_end", time(standing.dayEndMillis()))
+                .put("budget", Money.format(standing.budgetNanos()))
+                .put("charged", Money.format(standing.chargedNanos()))
+                .put("awaiting_outcome", Money.format(standing.awaitingNanos()))
+                .put("free", Money.format(standing.freeNanos()))
+                .put("charged_all_days", Money.format(standing.lifetimeChargedNanos()));
+        ObjectNode leased = json.putObject("leased");
+        standing.leasedNanosByRegion().forEach((region, nanos) -> leased.put(region, Money.format(nanos)));
+        ArrayNode points = json.putArray("plan");
+        long from = situation.planFromMillis();
+        long to = situation.schedule().endMillis();
+        if (situation.campaign().pacing() == Campaign.Pacing.EVEN && from < to) {
+            LongFunction<String> planned = plan(situation);
+            json.put("planned", planned.apply(situation.wallMillis()));
+            for (int step = 0; step <= PLAN_STEPS; step++) {
+                long millis = from + (to - from) * step / PLAN_STEPS;
+                points.addObject().put("time", time(millis)).put("planned", planned.apply(millis));
+            }
+        }
+        call.reply().json(200, json);
+    }
+
+    /** What should be charged by each time: the money left when the plan was made, spread over what was left of the day. */
+    private static LongFunction<String> plan(Situation situation) {
+        var plan = new Plan(situation.schedule());
+        Standing standing = situation.standing();
+        long spendable = Math.min(
+                standing.budgetNanos(),
+                standing.chargedNanos() + standing.awaitingNanos() + situation.leasedNanos() + standing.freeNanos());
+        long before = situation.chargedBeforePlanNanos();
+        double shareBefore = plan.shareSpentBy(situation.planFromMillis());
+        return millis -> {
+            double share = shareBefore >= 1 ? 0 : (plan.shareSpentBy(millis) - shareBefore) / (1 - shareBefore);
+            return Money.format(before + Math.round(Math.clamp(share, 0, 1) * Math.max(0, spendable - before)));
+        };
+    }
+
+    private Situation situation(String id) {
+        Shard shard = shards.of(id);
+        shard.catchUp();
+        return shard.read(books -> Situation.read(books, id)).orElseThrow(() -> Problem.noCampaign(id));
+    }
+
+    private static ObjectNode heading(Situation situation) {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("campaign", situation.campaign().id())
+                .put("day", situation.standing().day().toString());
+    }
+
+    private static String time(long epochMillis) {
+        return Instant.ofEpochMilli(epochMillis).toString();
+    }
+}

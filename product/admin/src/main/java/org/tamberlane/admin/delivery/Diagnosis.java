@@ -1,0 +1,131 @@
+package org.tamberlane.admin.delivery;
+
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.tamberlane.books.report.Standing;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.node.config.ExchangeConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.status.NodeReport;
+
+/** Says in words why a campaign is not bidding. */
+final class Diagnosis {
+    /** Something that keeps a campaign from bidding at all. */
+    record Obstacle(String code, String detail) {}
+
+    private final List<Obstacle> obstacles = new ArrayList<>();
+
+    Diagnosis(Situation situation, FleetConfig fleet, List<NodeReport> liveBidders) {
+        checkSchedule(situation.campaign(), Instant.ofEpochMilli(situation.wallMillis()));
+        checkMoney(situation);
+        Targeting targeting = situation.campaign().offer().targeting();
+        checkBlocks("countries", targeting.countries(), targeting.blockedCountries());
+        checkBlocks("properties", targeting.properties(), targeting.blockedProperties());
+        checkBlocks("categories", targeting.categories(), targeting.blockedCategories());
+        checkBlocks("segments", targeting.segments(), targeting.blockedSegments());
+        checkFleet(targeting, situation.stops(), fleet, liveBidders);
+    }
+
+    List<Obstacle> obstacles() {
+        return obstacles;
+    }
+
+    /** The first obstacle, or else what most of its recent matches came to. */
+    String summary(Stages recent) {
+        if (!obstacles.isEmpty()) {
+            return obstacles.getFirst().detail();
+        }
+        if (recent.matched() == recent.inactive()) {
+            return "No request has matched its targeting, creatives and price lately.";
+        }
+        long most = Collections.max(List.of(recent.bid(), recent.outbid(), recent.paced(), recent.outOfMoney()));
+        if (most == recent.bid()) {
+            return "It is bidding.";
+        }
+        String start = recent.bid() > 0 ? "It is bidding, but " : "It is not bidding: ";
+        if (most == recent.outbid()) {
+            return start + "most of its matches go to our campaigns that bid more.";
+        }
+        return start
+                + (most == recent.paced()
+                        ? "pacing holds most of its matches back."
+                        : "its budget was fully committed for most of its matches.");
+    }
+
+    private void checkSchedule(Campaign campaign, Instant now) {
+        Offer offer = campaign.offer();
+        String status = Json.name(campaign.status());
+        check(campaign.status() != Campaign.Status.ACTIVE, status, "It is " + status + ".");
+        check(
+                offer.startTime() != null && now.isBefore(offer.startTime()),
+                "not_started",
+                "It starts at " + offer.startTime() + ".");
+        check(
+                offer.endTime() != null && !now.isBefore(offer.endTime()),
+                "ended",
+                "It ended at " + offer.endTime() + ".");
+        ZonedDateTime local = now.atZone(offer.timeZone());
+        int hour = (local.getDayOfWeek().getValue() - 1) * 24 + local.getHour();
+        List<Integer> hours = offer.targeting().hoursOfWeek();
+        check(
+                !hours.isEmpty() && !hours.contains(hour),
+                "outside_hours",
+                "This is hour " + hour + " of its week, which it does not target.");
+    }
+
+    private void checkMoney(Situation situation) {
+        Campaign campaign = situation.campaign();
+        Standing standing = situation.standing();
+        long bidNanos = campaign.offer().bidCostNanos();
+        if (standing.budgetNanos() < bidNanos) {
+            obstacles.add(new Obstacle("budget_too_small", "Its daily budget is less than the cost of one bid."));
+        } else if (campaign.totalBudget() != null
+                && campaign.totalBudget().nanos() - standing.lifetimeChargedNanos() < bidNanos) {
+            obstacles.add(new Obstacle("total_budget_spent", "Its total budget is spent."));
+        } else if (standing.budgetNanos() - standing.chargedNanos() < bidNanos) {
+            obstacles.add(new Obstacle("daily_budget_spent", "Today's budget is spent."));
+        } else if (standing.freeNanos() + situation.leasedNanos() < bidNanos) {
+            obstacles.add(new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
+        }
+    }
+
+    private void checkBlocks(String list, List<String> wanted, List<String> blocked) {
+        check(
+                !wanted.isEmpty() && folded(blocked).containsAll(folded(wanted)),
+                "all_blocked",
+                "All of its " + list + " are also in blocked_" + list + ".");
+    }
+
+    private void checkFleet(Targeting targeting, Stops stops, FleetConfig fleet, List<NodeReport> liveBidders) {
+        Set<String> wanted = folded(targeting.exchanges());
+        List<String> exchanges = fleet.exchanges().stream()
+                .map(ExchangeConfig::name)
+                .filter(name -> wanted.isEmpty() || wanted.contains(name.toLowerCase(Locale.ROOT)))
+                .toList();
+        check(exchanges.isEmpty(), "unknown_exchanges", "None of its exchanges is in the fleet file.");
+        boolean stopped = fleet.regions().stream()
+                .allMatch(region -> exchanges.stream().allMatch(exchange -> stops.stops(region.name(), exchange)));
+        check(!exchanges.isEmpty() && stopped, "stopped", "The stop switch has stopped bidding wherever it could bid.");
+        check(liveBidders.isEmpty(), "no_bidders", "No bidder is reporting to this ledger node.");
+    }
+
+    private void check(boolean applies, String code, String detail) {
+        if (applies) {
+            obstacles.add(new Obstacle(code, detail));
+        }
+    }
+
+    private static Set<String> folded(List<String> values) {
+        return values.stream().map(value -> value.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,48 @@
+package org.tamberlane.admin.delivery;
+
+import java.util.Optional;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.pacing.Plan;
+import org.tamberlane.books.report.Standing;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.escrow.message.Stops;
+
+/**
+ * One campaign at one moment, as the books have it.
+ *
+ * @param planFromMillis when today's plan was last made: at midnight, or when the campaign or its budget changed
+ * @param chargedBeforePlanNanos what had been charged by then
+ */
+record Situation(
+        Campaign campaign,
+        Standing standing,
+        Plan.Schedule schedule,
+        long planFromMillis,
+        long chargedBeforePlanNanos,
+        Stops stops,
+        long wallMillis) {
+
+    static Optional<Situation> read(Books books, String id) {
+        CampaignBook book = books.state().campaignsById().get(id);
+        if (book == null) {
+            return Optional.empty();
+        }
+        Day today = book.today();
+        return Optional.of(new Situation(
+                book.campaign(),
+                books.reports().standing(id).orElseThrow(),
+                Plan.Schedule.of(book),
+                Math.max(today.startMillis(), today.replannedMillis()),
+                today.chargedWhenReplannedNanos(),
+                books.reports().stops(),
+                books.reports().wallMillis()));
+    }
+
+    long leasedNanos() {
+        return standing.leasedNanosByRegion().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+}

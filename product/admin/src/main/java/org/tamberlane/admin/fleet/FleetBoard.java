@@ -1,0 +1,59 @@
+package org.tamberlane.admin.fleet;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.status.NodeReport;
+import org.tamberlane.status.Traffic;
+
+/** The latest report of each broker and bidder, and the last minutes of each region's traffic. It is handed its time. */
+public final class FleetBoard {
+    private static final int HISTORY_SECONDS = 120;
+    private static final long SILENT_AFTER_SECONDS = 4;
+    private static final long FORGOTTEN_AFTER_SECONDS = Duration.ofMinutes(10).toSeconds();
+
+    record Heard(NodeReport report, long silentSeconds) {
+        boolean isSilent() {
+            return silentSeconds > SILENT_AFTER_SECONDS;
+        }
+    }
+
+    private final Map<String, Heard> heardByName = new HashMap<>();
+    private final Deque<Map<String, Traffic>> history = new ArrayDeque<>();
+
+    public synchronized void hear(NodeReport report) {
+        heardByName.put(report.name(), new Heard(report, 0));
+    }
+
+    /** Call it once a second. */
+    public synchronized void tick() {
+        heardByName.replaceAll((_, heard) -> new Heard(heard.report(), heard.silentSeconds() + 1));
+        heardByName.values().removeIf(heard -> heard.silentSeconds() > FORGOTTEN_AFTER_SECONDS);
+        history.addLast(liveBidders().stream()
+                .collect(Collectors.toMap(NodeReport::region, NodeReport::traffic, Traffic::plus)));
+        if (history.size() > HISTORY_SECONDS) {
+            history.removeFirst();
+        }
+    }
+
+    public synchronized List<NodeReport> liveBidders() {
+        return heardByName.values().stream()
+                .filter(heard -> !heard.isSilent() && heard.report().role() == Role.BIDDER)
+                .map(Heard::report)
+                .toList();
+    }
+
+    synchronized Map<String, Heard> heardByName() {
+        return Map.copyOf(heardByName);
+    }
+
+    /** Each second's traffic by region, oldest first. */
+    synchronized List<Map<String, Traffic>> history() {
+        return List.copyOf(history);
+    }
+}

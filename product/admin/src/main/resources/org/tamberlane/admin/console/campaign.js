@@ -1,0 +1,121 @@
+/** One campaign's page: spend against plan, where its money is, its funnel, and its controls. */
+import { call, Refusal } from "./api.js";
+import { bar, bars, planChart } from "./charts.js";
+import { el, figure, fill, pill, set } from "./dom.js";
+import { clock, count, dollars, percent } from "./format.js";
+
+/** @type {(root: HTMLElement, id: string) => import("./main.js").Page} */
+export function campaignPage(root, id) {
+  const path = `campaigns/${encodeURIComponent(id)}`;
+  const heading = el("div.stack");
+  const body = el("div.stack");
+  const outcome = set(el("p"), { id: "outcome", role: "status", hidden: "" });
+  const pause = set(el("button"), { id: "pause" });
+  const budget = set(el("input"), { id: "budget", inputmode: "decimal", autocomplete: "off", required: "" });
+  const form = el("form.row", set(el("label.muted", "Daily budget, $"), { for: "budget" }), budget, el("button.primary", "Save"));
+  const controls = set(el("div.row", form, pause), { hidden: "" });
+  /** @type {any} */
+  let campaign;
+  /** The version that the user saw on starting to type a budget; 0 while the field just follows the campaign. */
+  let editedVersion = 0;
+
+  /** @type {(fresh: any) => void} */
+  function show(fresh) {
+    if (campaign && fresh.version < campaign.version) {
+      return;
+    }
+    campaign = fresh;
+    controls.hidden = false;
+    pause.textContent = campaign.status === "active" ? "Pause" : "Resume";
+    if (editedVersion === 0 && budget.value !== campaign.daily_budget) {
+      budget.value = campaign.daily_budget;
+    }
+    const facts = [campaign.advertiser, `${dollars(campaign.bid_cpm)} CPM`, `${campaign.pacing} pacing`, campaign.time_zone];
+    fill(heading, el("div", el("div.row", el("h1", id), pill(campaign.status, campaign.status)), el("p.muted", facts.join("  ·  "))));
+  }
+
+  /** @type {(patch: object, success: string) => Promise<void>} */
+  async function change(patch, success) {
+    try {
+      show(await call(path, { method: "PATCH", body: JSON.stringify(patch) }));
+      say("green", success);
+    } catch (error) {
+      const refused = error instanceof Refusal && error.status !== 503;
+      say("bad", error.status === 412
+        ? "Not saved: someone else changed this campaign while you typed. Check it, and try again."
+        : `${refused ? "Not saved" : "It may not have been saved"}: ${error.message}`);
+    }
+  }
+
+  /** @type {(tone: string, text: string) => void} */
+  const say = (tone, text) => Object.assign(outcome, { className: `banner ${tone}`, textContent: text, hidden: false });
+
+  budget.oninput = () => (editedVersion ||= campaign.version);
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    await change({ daily_budget: budget.value.trim(), version: editedVersion || campaign.version }, "The budget is saved.");
+    editedVersion = 0;
+  };
+  pause.onclick = () =>
+    campaign.status === "active" ? change({ status: "paused" }, "Paused.") : change({ status: "active" }, "Resumed.");
+  fill(root, el("div.row.apart", heading, controls), outcome, body);
+
+  async function refresh() {
+    const [fresh, money, funnel] = await Promise.all([call(path), call(`${path}/money`), call(`${path}/funnel`)]);
+    show(fresh);
+    fill(body, ...verdict(funnel),
+      el("div.split", spendCard(money, campaign), moneyCard(money)), funnelCard(funnel, campaign.time_zone));
+  }
+  return { refreshes: [{ everyMillis: 2000, run: refresh }] };
+}
+
+/** @type {(funnel: any) => HTMLElement[]} */
+function verdict(funnel) {
+  return funnel.problems.length > 0
+    ? funnel.problems.map((/** @type {any} */ problem) => el("p.banner.amber.verdict", problem.detail))
+    : [el(`p.banner.verdict.${funnel.recent.bid > 0 ? "green" : "blue"}`, funnel.summary)];
+}
+
+/** @type {(money: any, campaign: any) => HTMLElement} */
+function spendCard(money, campaign) {
+  return el("section.card",
+    el("div.row.apart", el("h2", `Spend against plan, ${money.day}`),
+      el("div.row.muted", el("span.key.amber", "Charged now"), money.plan.length > 0 && el("span.key.blue", "Plan"))),
+    el("div.row.apart",
+      figure("Charged", dollars(money.charged)),
+      figure("Planned by now", money.planned ? dollars(money.planned) : "No plan"),
+      figure("Of today's budget", percent(Number(money.charged), Number(money.budget))),
+      figure("Charged on all days", dollars(money.charged_all_days) + (campaign.total_budget ? ` of ${dollars(campaign.total_budget)}` : ""))),
+    planChart(money, campaign.time_zone));
+}
+
+/** @type {(money: any) => HTMLElement} */
+function moneyCard(money) {
+  const parts = [
+    ["Charged", money.charged, "amber"],
+    ["Awaiting outcome", money.awaiting_outcome, "violet"],
+    ...Object.entries(money.leased).map(([region, amount]) => [`Leased to ${region}`, amount, "blue"]),
+    ["Free", money.free, "grey"],
+  ].map(([label, amount, tone]) => ({ label, value: Number(amount), tone }));
+  const all = bar(parts, parts.reduce((sum, part) => sum + part.value, 0));
+  all.classList.add("tall");
+  return el("section.card.money", el("h2", "Where its money is"), figure("Today's budget", dollars(money.budget)), all,
+    ...parts.map((part) => el("div.row.apart", el(`span.key.muted.${part.tone}`, part.label), el("span", dollars(part.value)))));
+}
+
+/** @type {(funnel: any, timeZone: string) => HTMLElement} */
+function funnelCard(funnel, timeZone) {
+  const stages = [
+    ["Matched", funnel.matched, "blue"],
+    ...(funnel.inactive > 0 ? [["While paused", funnel.inactive, "grey"]] : []),
+    ["Outbid by our other campaigns", funnel.outbid, "grey"],
+    ["Paced", funnel.paced, "grey"],
+    ["Out of money", funnel.out_of_money, "bad"],
+    ["Bid", funnel.bid, "amber"],
+    ["Won", funnel.won, "green"],
+  ].map(([label, value, tone]) => ({ label, value, text: count(value), tone }));
+  return el("section.card.funnel",
+    el("div.row.apart", el("h2", "Funnel"),
+      el("span.muted", `Impressions since ${clock(funnel.since, timeZone)}, and all of today's wins. Matches that did not bid are sampled.`)),
+    bars(stages, Math.max(funnel.matched, funnel.won)));
+}

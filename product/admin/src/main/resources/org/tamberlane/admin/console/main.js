@@ -1,0 +1,93 @@
+/** Signs in, picks the page that the address names, and keeps it fresh. */
+import { isSignedIn, Refusal, signIn, signOut } from "./api.js";
+import { campaignPage } from "./campaign.js";
+import { campaignsPage } from "./campaigns.js";
+import { fleetPage } from "./fleet.js";
+
+/** @typedef {{everyMillis: number, run: () => Promise<void>}} Refresh */
+/** @typedef {{refreshes: Refresh[]}} Page */
+
+const main = document.querySelector("main");
+const trouble = document.getElementById("trouble");
+const signInForm = document.getElementById("sign-in");
+const tokenField = document.getElementById("token");
+
+/** Counts the pages shown, so that an earlier page's refreshes end. */
+let visit = 0;
+
+/** What is wrong now, by the work that found it. @type {Map<unknown, string>} */
+const troubles = new Map();
+
+function show() {
+  if (location.hash.startsWith("#token=")) {
+    signIn(decodeURIComponent(location.hash.slice("#token=".length)));
+    history.replaceState(null, "", "#/");
+  }
+  visit++;
+  troubles.clear();
+  showTrouble(undefined, undefined);
+  main.replaceChildren();
+  signInForm.hidden = isSignedIn();
+  document.querySelector("nav").hidden = !isSignedIn();
+  if (!isSignedIn()) {
+    tokenField.focus();
+    return;
+  }
+  const [, section, id] = location.hash.split("/");
+  const inCampaigns = section === "campaigns";
+  document.getElementById("nav-fleet").ariaCurrent = inCampaigns ? null : "page";
+  document.getElementById("nav-campaigns").ariaCurrent = inCampaigns ? "page" : null;
+  const page = !inCampaigns ? fleetPage(main) : id ? campaignPage(main, decodeURIComponent(id)) : campaignsPage(main, report);
+  page.refreshes.forEach(keepFresh);
+}
+
+/** @type {(refresh: Refresh) => Promise<void>} */
+async function keepFresh(refresh) {
+  const mine = visit;
+  while (mine === visit) {
+    if (!document.hidden) {
+      await report(refresh.run(), refresh);
+    }
+    await new Promise((resume) => setTimeout(resume, refresh.everyMillis));
+  }
+}
+
+/** @type {(work: Promise<void>, source?: unknown) => Promise<void>} */
+async function report(work, source = "user") {
+  const mine = visit;
+  const error = await work.then(() => undefined, (failure) => failure);
+  if (mine !== visit) {
+    return;
+  }
+  if (error?.status === 401) {
+    signOut();
+    show();
+  }
+  showTrouble(source, error);
+}
+
+/** @type {(source: unknown, error?: Error) => void} */
+function showTrouble(source, error) {
+  troubles.delete("user");
+  if (error) {
+    const text = error instanceof Refusal ? error.message : `this node does not answer, so the figures may be old (${error.message})`;
+    troubles.set(source, `${text[0].toUpperCase()}${text.slice(1)}.`);
+  } else {
+    troubles.delete(source);
+  }
+  trouble.textContent = [...new Set(troubles.values())].join(" ");
+  trouble.hidden = troubles.size === 0;
+}
+
+signInForm.onsubmit = (event) => {
+  event.preventDefault();
+  signIn(tokenField.value);
+  tokenField.value = "";
+  show();
+};
+document.getElementById("sign-out").onclick = () => {
+  signOut();
+  show();
+};
+addEventListener("hashchange", show);
+show();

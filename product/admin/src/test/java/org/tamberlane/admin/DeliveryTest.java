@@ -1,0 +1,152 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.START;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.status.Matches;
+import org.tamberlane.status.NodeReport;
+import org.tamberlane.status.StatusFrame;
+import org.tamberlane.status.Traffic;
+
+class DeliveryTest extends ApiTest {
+    private static final Traffic TRAFFIC =
+            new Traffic(100, 30, 2, Map.of("no_money", 70L), new TreeMap<>(Map.of(1_000L, 50L, 3_000L, 50L)));
+
+    @BeforeEach
+    void start() {
+        api.put(campaign("a"));
+        hear("bidder-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            paused             | {"status": "paused"}
+            not_started        | {"start_time": "2020-01-05T00:00:00Z"}
+            ended              | {"end_time": "2020-01-04T12:00:00Z"}
+            outside_hours      | {"targeting": {"hours_of_week": [131, 133]}}
+            budget_too_small   | {"daily_budget": "0.002"}
+            total_budget_spent | {"total_budget": 0}
+            all_blocked        | {"targeting": {"properties": ["A.example"], "blocked_properties": ["a.example"]}}
+            unknown_exchanges  | {"targeting": {"exchanges": ["three"]}}
+            """)
+    void aSetUpProblemIsNamedFirst(String code, String patch) {
+        api.patch("a", "{\"targeting\": {\"hours_of_week\": [132]}}");
+        assertThat(funnel().get("problems")).isEmpty();
+        api.patch("a", patch).expect(200);
+        assertThat(funnel().findValuesAsText("code")).containsExactly(code);
+        assertThat(funnel().get("summary")).isEqualTo(funnel().at("/problems/0/detail"));
+    }
+
+    @Test
+    void theStopSwitchIsAProblemOnlyIfItLeavesNowhereToBid() {
+        api.call("PUT", "/v1/bidding", "{\"enabled\": false, \"exchange\": \"one\"}");
+        assertThat(funnel().get("problems")).isEmpty();
+        api.patch("a", "{\"targeting\": {\"exchanges\": [\"one\"]}}");
+        assertThat(funnel().findValuesAsText("code")).containsExactly("stopped");
+    }
+
+    @Test
+    void aMatchWithNoMoneyIsPutDownToWhatTheBooksSaidAtTheTime() {
+        match(5, 40, 7);
+        assertThat(funnel().get("summary").asText()).contains("go to our campaigns that bid more");
+        api.patch("a", "{\"daily_budget\": 0}");
+        match(0, 0, 11);
+        api.patch("a", "{\"daily_budget\": 100, \"status\": \"paused\"}");
+        match(0, 0, 13);
+        assertThat(stages()).containsExactly(76, 13, 40, 7, 11, 5);
+
+        api.setWallTime(START.plus(Duration.ofDays(1)));
+        assertThat(stages()).containsOnly(0);
+    }
+
+    @Test
+    void thePlanRunsFromWhenTheCampaignBeganToItsBudget() {
+        api.setWallTime(START.plus(Duration.ofHours(6)));
+        var money = api.get("/v1/campaigns/a/money").expect(200);
+        List<BigDecimal> plan = money.json().get("plan").findValuesAsText("planned").stream()
+                .map(BigDecimal::new)
+                .toList();
+        assertThat(money.text("plan/0/time")).isEqualTo(START.toString());
+        assertThat(plan).isSorted().startsWith(new BigDecimal("0.00")).endsWith(new BigDecimal("100.00"));
+        assertThat(new BigDecimal(money.text("planned"))).isEqualTo(plan.get(plan.size() / 2));
+        assertThat(money.text("free")).isEqualTo("100.00");
+    }
+
+    @Test
+    void trafficIsSummedByRegionAndASilentBidderDropsOut() {
+        hear("bidder-2");
+        api.api.tick();
+        var traffic = api.get("/v1/traffic").expect(200);
+        assertThat(Stream.of("requests", "no_bids/no_money", "p50_ms", "p99_ms")
+                        .map(name -> traffic.text("regions/east/" + name)))
+                .containsExactly("200", "140", "1", "2.96");
+
+        for (int second = 0; second < 8; second++) {
+            hear("bidder-2");
+            api.api.tick();
+        }
+        assertThat(api.get("/v1/traffic").text("fleet/requests")).isEqualTo("100");
+        assertThat(api.get("/v1/nodes").expect(200).json().get("nodes"))
+                .extracting(node ->
+                        node.get("name").asText() + " " + node.get("state").asText() + node.path("leads_shards"))
+                .containsExactly("ledger ready[0]", "broker silent", "bidder-1 silent", "bidder-2 ready");
+    }
+
+    @Test
+    void searchFindsPartOfAnIdOrAdvertiserInAnyCase() {
+        api.bulk(
+                "POST",
+                "",
+                TestApi.lines(IntStream.range(0, 11_000)
+                        .mapToObj(i -> campaign("c" + i)
+                                .put("daily_budget", i)
+                                .put("advertiser", i % 1000 == 7 ? "Brand" : "other"))));
+        assertThat(api.get("/v1/campaign-search").text("found")).isEqualTo("11001");
+        var page =
+                api.get("/v1/campaign-search?q=RAN&sort=budget&limit=2&page=2").expect(200);
+        assertThat(page.json().findValuesAsText("id")).containsExactly("c8007", "c7007");
+        assertThat(List.of(page.text("found"), page.text("budget"))).containsExactly("11", "55077.00");
+        assertThat(api.get("/v1/campaign-search?q=C10999").text("found")).isEqualTo("1");
+        assertThat(api.get("/v1/campaign-search?status=paused").text("found")).isEqualTo("0");
+    }
+
+    private JsonNode funnel() {
+        return api.get("/v1/campaigns/a/funnel").expect(200).json();
+    }
+
+    private List<Integer> stages() {
+        return Stream.of("matched", "inactive", "outbid", "paced", "out_of_money", "bid")
+                .map(funnel()::get)
+                .map(JsonNode::asInt)
+                .toList();
+    }
+
+    private void hear(String bidder) {
+        api.api.hear(
+                new StatusFrame(List.of(new NodeReport(bidder, Role.BIDDER, "east", List.of(), TRAFFIC)), List.of()));
+    }
+
+    private void match(long bid, long outbid, long unfunded) {
+        MemoryShard shard = api.shardOf("a");
+        shard.catchUp();
+        int number =
+                shard.read(books -> books.reports().standing("a").orElseThrow().number());
+        api.api.hear(new StatusFrame(
+                List.of(), List.of(new Matches(api.shards.indexOf(shard), number, bid, outbid, unfunded))));
+        api.api.tick();
+    }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tamberlane</groupId>
+    <artifactId>tamberlane</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tamberlane-status</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-escrow</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,68 @@
+package org.tamberlane.status;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Matches} that have yet to be passed on. Any thread may add to them, at the cost of one atomic addition. */
+public final class MatchCounts {
+    /** The ends to which a match can come. */
+    public enum End {
+        BID,
+        OUTBID,
+        UNFUNDED
+    }
+
+    private static final int ENDS = End.values().length;
+    private static final int PAGE_CAMPAIGNS = 1 << 12;
+    private static final int PAGES_A_SHARD = 1 << 14;
+
+    private final int shards;
+    private final AtomicReferenceArray<@Nullable AtomicLongArray> pages;
+
+    public MatchCounts(int shards) {
+        this.shards = shards;
+        this.pages = new AtomicReferenceArray<>(shards * PAGES_A_SHARD);
+    }
+
+    /** A campaign that this fleet cannot have is ignored. */
+    public void add(int shard, int campaign, End end, long impressions) {
+        if (shard >= shards || campaign / PAGE_CAMPAIGNS >= PAGES_A_SHARD) {
+            return;
+        }
+        int index = shard * PAGES_A_SHARD + campaign / PAGE_CAMPAIGNS;
+        AtomicLongArray page = pages.get(index);
+        while (page == null) {
+            pages.compareAndSet(index, null, new AtomicLongArray(PAGE_CAMPAIGNS * ENDS));
+            page = pages.get(index);
+        }
+        page.addAndGet(campaign % PAGE_CAMPAIGNS * ENDS + end.ordinal(), impressions);
+    }
+
+    public void add(Matches matches) {
+        add(matches.shard(), matches.campaign(), End.BID, matches.bid());
+        add(matches.shard(), matches.campaign(), End.OUTBID, matches.outbid());
+        add(matches.shard(), matches.campaign(), End.UNFUNDED, matches.unfunded());
+    }
+
+    /** Takes all that has been added, in order of shard. */
+    public List<Matches> drain() {
+        List<Matches> taken = new ArrayList<>();
+        for (int index = 0; index < pages.length(); index++) {
+            AtomicLongArray page = pages.get(index);
+            for (int at = 0; page != null && at < page.length(); at += ENDS) {
+                if ((page.get(at) | page.get(at + 1) | page.get(at + 2)) != 0) {
+                    taken.add(new Matches(
+                            index / PAGES_A_SHARD,
+                            index % PAGES_A_SHARD * PAGE_CAMPAIGNS + at / ENDS,
+                            page.getAndSet(at + End.BID.ordinal(), 0),
+                            page.getAndSet(at + End.OUTBID.ordinal(), 0),
+                            page.getAndSet(at + End.UNFUNDED.ordinal(), 0)));
+                }
+            }
+        }
+        return taken;
+    }
+}

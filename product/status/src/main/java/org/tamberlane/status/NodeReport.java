@@ -1,0 +1,30 @@
+package org.tamberlane.status;
+
+import java.util.List;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.NodeConfig;
+import org.tamberlane.node.config.Role;
+
+/**
+ * One node's last second.
+ *
+ * @param problems why it is not ready; empty if it is
+ */
+public record NodeReport(String name, Role role, String region, List<String> problems, Traffic traffic) {
+    public static NodeReport of(Node<?> node, Traffic traffic) {
+        NodeConfig self = node.self();
+        return new NodeReport(
+                self.name(), self.role(), self.region(), node.readiness().problems(), traffic);
+    }
+
+    void write(WireWriter out) {
+        traffic.write(out.text(name).choice(role).text(region).list(problems, WireWriter::text));
+    }
+
+    static NodeReport read(WireReader in) {
+        return new NodeReport(
+                in.text(), in.choice(Role.values()), in.text(), in.list(WireReader::text), Traffic.read(in));
+    }
+}

@@ -1,0 +1,75 @@
+package org.tamberlane.status;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.node.Node;
+
+/** Sends a node's status upwards each second, with whatever it has heard from below. It runs on the links' thread. */
+public final class Reporter implements Consumer<StatusFrame> {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
+    /** The more campaigns have matches, the less often they are sent: about this many a second. */
+    private static final int CAMPAIGNS_A_SECOND = 2_000;
+
+    private static final int LONGEST_WAIT_SECONDS = 10;
+
+    private final Supplier<NodeReport> self;
+    private final MatchCounts matches;
+    private final Consumer<byte[]> up;
+    private final Map<String, NodeReport> heardByName = new HashMap<>();
+    private int secondsUntilMatches;
+
+    Reporter(Supplier<NodeReport> self, MatchCounts matches, Consumer<byte[]> up) {
+        this.self = self;
+        this.matches = matches;
+        this.up = up;
+    }
+
+    public static void startForBidder(Node<?> node, MatchCounts matches, Consumer<byte[]> toBroker) {
+        var meter = new TrafficMeter(node.metrics());
+        new Reporter(() -> NodeReport.of(node, meter.get()), matches, toBroker).start(node);
+    }
+
+    public static Reporter startForBroker(Node<?> node, Consumer<byte[]> toEveryLedgerNode) {
+        var matches = new MatchCounts(node.fleet().shards());
+        var reporter = new Reporter(() -> NodeReport.of(node, Traffic.NONE), matches, toEveryLedgerNode);
+        reporter.start(node);
+        return reporter;
+    }
+
+    @Override
+    public void accept(StatusFrame fromBelow) {
+        fromBelow.nodes().forEach(report -> heardByName.put(report.name(), report));
+        fromBelow.matches().forEach(matches::add);
+    }
+
+    void report() {
+        NodeReport own = self.get();
+        heardByName.put(own.name(), own);
+        List<Matches> due = List.of();
+        if (--secondsUntilMatches <= 0) {
+            due = matches.drain();
+            secondsUntilMatches = Math.min(Math.ceilDiv(due.size(), CAMPAIGNS_A_SECOND), LONGEST_WAIT_SECONDS);
+        }
+        up.accept(new StatusFrame(List.copyOf(heardByName.values()), due).encode());
+        heardByName.clear();
+    }
+
+    private void start(Node<?> node) {
+        Runnable report = () -> {
+            try {
+                report();
+            } catch (RuntimeException e) {
+                LOG.warn("Could not report this node's status", e);
+            }
+        };
+        var _ = node.links().thread().scheduleWithFixedDelay(report, 1, 1, SECONDS);
+    }
+}

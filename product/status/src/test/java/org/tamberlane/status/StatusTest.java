@@ -1,0 +1,84 @@
+package org.tamberlane.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.status.MatchCounts.End;
+
+class StatusTest {
+    private static final NodeReport BROKER = new NodeReport("broker", Role.BROKER, "east", List.of(), Traffic.NONE);
+    private static final NodeReport BIDDER = new NodeReport(
+            "bidder",
+            Role.BIDDER,
+            "east",
+            List.of("bids: warming up"),
+            new Traffic(9, 3, 1, Map.of("seat", 6L), new TreeMap<>(Map.of(500L, 8L, Traffic.UNBOUNDED_MICROS, 1L))));
+
+    private final List<StatusFrame> sent = new ArrayList<>();
+    private final Reporter broker =
+            new Reporter(() -> BROKER, new MatchCounts(2), frame -> sent.add(StatusFrame.decode(frame)));
+
+    @Test
+    void aBrokerPassesOnEachReportOnceAndSumsTheMatches() {
+        broker.accept(
+                new StatusFrame(List.of(BIDDER), List.of(new Matches(1, 70_000, 1, 2, 3), new Matches(2, 0, 1, 1, 1))));
+        broker.accept(new StatusFrame(List.of(BIDDER), List.of(new Matches(1, 70_000, 10, 20, 30))));
+        broker.report();
+        broker.report();
+        assertThat(sent.getFirst().nodes()).containsExactlyInAnyOrder(BROKER, BIDDER);
+        assertThat(sent.getFirst().matches()).containsExactly(new Matches(1, 70_000, 11, 22, 33));
+        assertThat(sent.getLast()).isEqualTo(new StatusFrame(List.of(BROKER), List.of()));
+    }
+
+    @Test
+    void manyCampaignsAreSentLessOftenAndNoCountIsLost() {
+        List<Matches> all = IntStream.range(0, 20_000)
+                .mapToObj(number -> new Matches(0, number, 1, 0, 0))
+                .toList();
+        for (int second = 0; second <= 20; second++) {
+            broker.accept(new StatusFrame(List.of(), all));
+            broker.report();
+        }
+        assertThat(sent).filteredOn(frame -> !frame.matches().isEmpty()).hasSize(3);
+        assertThat(sent.stream()
+                        .flatMap(frame -> frame.matches().stream())
+                        .mapToLong(Matches::bid)
+                        .sum())
+                .isEqualTo(21 * 20_000);
+    }
+
+    @Test
+    void drainingWhileThreadsCountLosesNothing() {
+        var counts = new MatchCounts(1);
+        Runnable count = () -> IntStream.range(0, 200_000).forEach(i -> counts.add(0, i % 9_000, End.OUTBID, 1));
+        var done = CompletableFuture.allOf(CompletableFuture.runAsync(count), CompletableFuture.runAsync(count));
+        long total = 0;
+        for (boolean last = false; !last; ) {
+            last = done.isDone();
+            total += counts.drain().stream().mapToLong(Matches::outbid).sum();
+        }
+        assertThat(total).isEqualTo(400_000);
+    }
+
+    @Test
+    void aStatusFrameCannotBeTakenForALeaseMessage() {
+        assertThat(new StatusFrame(List.of(), List.of()).encode()[0])
+                .isNotEqualTo(Wire.encode(new Message.Leads(0, 1))[0]);
+    }
+
+    @Test
+    void aQuantileInTheLastBucketIsItsLowerBound() {
+        assertThat(BIDDER.traffic().quantileMicros(4.0 / 9)).isEqualTo(250);
+        assertThat(BIDDER.traffic().quantileMicros(0.99)).isEqualTo(500);
+        assertThat(Traffic.NONE.quantileMicros(0.99)).isZero();
+    }
+}
