@@ -45,6 +45,7 @@ class AdminFlowsTest {
             assertThat(importFile(CAMPAIGN).text()).isEqualTo("1 created, 0 updated, 0 unchanged.\n");
             editInASpreadsheet();
             financeSeesEachWinOnce();
+            theFunnelAndTheFleetShowWhatHappened();
             theStopSwitchStopsBidsButNotWins();
         }
     }
@@ -86,6 +87,29 @@ class AdminFlowsTest {
                 .containsExactly(wins.getLast());
         assertThat(succeed("spend", "--from", "2020-01-01", "--group-by", "exchange"))
                 .containsPattern("TOTAL +0.0045 +0.0005 +2\n");
+    }
+
+    private void theFunnelAndTheFleetShowWhatHappened() throws Exception {
+        String funnel = "/v1/campaigns/sale/funnel";
+        TestCluster.await(
+                "both bids in the funnel",
+                PATIENCE,
+                () -> read(funnel).getFirst().get("bid").asInt() == 2);
+        assertThat(read(funnel).getFirst().get("won").asInt()).isEqualTo(2);
+        assertThat(read(funnel).getFirst().get("problems")).isEmpty();
+
+        TestCluster.await("the bidder's traffic", PATIENCE, () -> {
+            for (int i = 0; i < 10; i++) {
+                bid("default");
+            }
+            JsonNode fleet = read("/v1/traffic").getFirst().get("fleet");
+            return List.of("requests", "bids", "p99_ms").stream()
+                    .allMatch(name -> fleet.get(name).asDouble() > 0);
+        });
+        assertThat(read("/v1/nodes").getFirst().findValuesAsText("name"))
+                .containsExactlyInAnyOrderElementsOf(cluster.nodes().file().nodes().stream()
+                        .map(node -> node.name())
+                        .toList());
     }
 
     private void theStopSwitchStopsBidsButNotWins() throws Exception {

@@ -1,0 +1,41 @@
+# The funnel, the fleet's status and the console
+
+## The problem
+
+"Why isn't it bidding?" needs counts that only bidders have, from up to 600 of them, for any of 40,000 campaigns. It must
+not slow bidding or load the replicated log.
+
+## How the counts travel
+
+Only the last option was built; the others were ruled out by argument.
+
+| Option | Why not, or why |
+|---|---|
+| Prometheus labels for each campaign | 24 million series. |
+| Through the log | Durable and the same on every replica, but it puts statistics in the path of permits. |
+| Ask the bidders when someone looks | Costs nothing while nobody looks. But a look waits on the slowest of 600 bidders, a restarted bidder forgets, and nobody recorded *why* there was no money at the time. |
+| Push, summed at each broker, kept in each ledger node's memory | Any node answers at once, even with no leader. The price is that nodes can differ, and a restart forgets. |
+
+The frames use the links that exist. A match costs one atomic addition. A node sends about 2,000 campaigns' counts a second,
+waiting up to 10 s when more have changed, so a quiet fleet's funnel is a second or two old and a busy one's traffic stays small.
+Request rates and latency are read off the bidder's Prometheus counters once a second rather than counted again. That ties
+the two by metric name, which only the end-to-end test checks.
+
+A bidder knows only that it had no money. The ledger node sorts that into paused, out of money or paced by what its books say
+when the counts arrive, which can be wrong for the few seconds around an edit. Sorting when someone asks would be simpler, but
+would relabel a whole morning of pacing as "out of money" once the budget was spent.
+
+`won` comes from the books, for the whole day. A window of recent wins would need a baseline taken before the first counts
+arrived. So after a ledger node restarts, its `won` can exceed its `bid`; the answer says since when it has counted.
+
+## The console
+
+Plain modules with no build step and no framework: the page is a few lists and two kinds of chart, and a JavaScript toolchain
+would have been the project's only prerequisite besides the JDK and Maven. Elements are built from text nodes, under a content
+security policy that allows only the node's own files.
+
+The list is searched and sorted on the server, over each campaign's terms, without decoding targeting or creatives. The
+books keep no history of spend within a day, so the chart has the plan and one point, not a curve of spend.
+
+A budget typed into the page is saved against the version that was on screen when typing began. Using the latest polled
+version would have let it overwrite a colleague's cut unseen.
