@@ -21,6 +21,10 @@ waiting up to 10 s when more have changed, so a quiet fleet's funnel is a second
 Request rates and latency are read off the bidder's Prometheus counters once a second rather than counted again. That ties
 the two by metric name, which only the end-to-end test checks.
 
+With 40,000 campaigns, four bidders and 1,200 requests a second, digesting the counts took 0.8% of a core on a ledger node.
+The campaign that the workload makes match 30% of requests showed 52,407 matches in about 170,000 requests. The effect on
+`bench` was not measured.
+
 A bidder knows only that it had no money. The ledger node sorts that into paused, out of money or paced by what its books say
 when the counts arrive, which can be wrong for the few seconds around an edit. Sorting when someone asks would be simpler, but
 would relabel a whole morning of pacing as "out of money" once the budget was spent.
