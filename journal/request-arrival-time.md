@@ -24,6 +24,10 @@ every turn polling, which Netty does not promise when a task arrives as it decid
 
 - A new connection was in the accept queue, where no worker polls. It carries the accept loop's time until its worker has polled it.
 - The accept loop takes 16 connections a turn by default, and a poll reports 4,096 sockets. Both limits are raised.
+  That was not enough, and a fault run on a starved machine showed it: 23 bids left up to 20 ms past `tmax` while the
+  generator was opening its connections. On epoll, Netty ends a turn when a read "did not fill its buffer", which for an
+  accept is always. So the loop took one connection a turn, and the third and later ones in a queue were dated from after
+  they had come. That check is now off, and a test holds 40 connections in the queue past their deadline.
 - A large read may leave bytes behind, in the socket or at a sender whose window closed. After a read of 48 KiB, the socket
   keeps its old time for another turn. A first idea, 32 KiB with several requests in it, would have aged a client that
   pipelines 16 requests at a time for ever.

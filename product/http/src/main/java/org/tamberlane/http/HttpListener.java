@@ -31,7 +31,7 @@ public final class HttpListener implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 16_384;
 
     private final PollClock acceptClock = new PollClock(System::nanoTime);
-    private final EventLoop acceptLoop = Transport.startLoop("http-accept", acceptClock, ACCEPT_TICK);
+    final EventLoop acceptLoop = Transport.startLoop("http-accept", acceptClock, ACCEPT_TICK);
     private final Channel server = Transport.newServerChannel();
     private final List<Worker> workers;
 
@@ -59,9 +59,11 @@ public final class HttpListener implements AutoCloseable {
     private ChannelFuture bind(InetSocketAddress address) {
         server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE);
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        // Each turn empties the accept queue, as the clock assumes.
+        // Each turn empties the accept queue, as the clock assumes. On epoll, Netty would take one connection a turn.
         server.config()
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(Integer.MAX_VALUE));
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(Integer.MAX_VALUE));
         server.pipeline().addLast(new Acceptor());
         acceptLoop.register(server).syncUninterruptibly();
         return server.bind(address).awaitUninterruptibly();

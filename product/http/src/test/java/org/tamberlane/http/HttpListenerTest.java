@@ -2,6 +2,7 @@ package org.tamberlane.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.tamberlane.http.RawClient.post;
 
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -98,6 +99,24 @@ class HttpListenerTest {
         assertThat(client.read().body()).isEqualTo("b");
         assertThat(client.read().body()).isEqualTo("c");
         assertThat(client.send(echo("d")).read().body()).isEqualTo("d");
+    }
+
+    @Test
+    void everyRequestInALongAcceptQueueKeepsItsAge() throws Exception {
+        assumeFalse(https, "no request is sent before the handshake");
+        listener.acceptLoop.execute(() -> {
+            frozen.release();
+            thaw.acquireUninterruptibly();
+        });
+        frozen.acquire();
+        for (int i = 0; i < 40; i++) {
+            connect().send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "late"));
+        }
+        Thread.sleep(SHORT_DEADLINE_MILLIS);
+        thaw.release();
+        for (RawClient client : clients) {
+            assertThat(client.read().status()).isEqualTo(204);
+        }
     }
 
     @Test
