@@ -83,6 +83,11 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         var campaigns = new ArrayList<>(new Workload(spec).campaigns());
         campaigns.set(campaigns.size() - 1, SALE);
         rig.load(campaigns);
+        String webConsole = "The web console is at %s/ (sign in with admin_token from %s)"
+                .formatted(
+                        rig.cluster().file().withRole("ledger").getFirst().adminUrl(),
+                        rig.cluster().dir().resolve("cluster.json"));
+        console.step("%s", webConsole);
 
         console.step("Playing the exchanges at %,.0f requests a second for %d s", load.rate(), duration.toSeconds());
         Trial trial;
@@ -99,6 +104,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                     .printf(
                             "%nThe cluster is still running. Try:%n  tamberlane cluster status --dir %1$s%n  tamberlane spend --dir %1$s%n  tamberlane cluster down --dir %1$s%n",
                             rig.cluster().dir());
+            console.out().printf("%s%n", webConsole);
         } else if (!report.violated()) {
             rig.discard();
         }
