@@ -12,7 +12,12 @@ export function campaignPage(root, id) {
   const outcome = set(el("p"), { id: "outcome", role: "status", hidden: "" });
   const pause = set(el("button"), { id: "pause" });
   const budget = set(el("input"), { id: "budget", inputmode: "decimal", autocomplete: "off", required: "" });
-  const form = el("form.row", set(el("label.muted", "Daily budget, $"), { for: "budget" }), budget, el("button.primary", "Save"));
+  const form = el(
+    "form.row",
+    set(el("label.muted", "Daily budget, $"), { for: "budget" }),
+    budget,
+    el("button.primary", "Save"),
+  );
   const controls = set(el("div.row", form, pause), { hidden: "" });
   /** @type {any} */
   let campaign;
@@ -30,8 +35,20 @@ export function campaignPage(root, id) {
     if (editedVersion === 0 && budget.value !== campaign.daily_budget) {
       budget.value = campaign.daily_budget;
     }
-    const facts = [campaign.advertiser, `${dollars(campaign.bid_cpm)} CPM`, `${campaign.pacing} pacing`, campaign.time_zone];
-    fill(heading, el("div", el("div.row", el("h1", id), pill(campaign.status, campaign.status)), el("p.muted", facts.join("  ·  "))));
+    const facts = [
+      campaign.advertiser,
+      `${dollars(campaign.bid_cpm)} CPM`,
+      `${campaign.pacing} pacing`,
+      campaign.time_zone,
+    ];
+    fill(
+      heading,
+      el(
+        "div",
+        el("div.row", el("h1", id), pill(campaign.status, campaign.status)),
+        el("p.muted", facts.join("  ·  ")),
+      ),
+    );
   }
 
   /** @type {(patch: object, success: string) => Promise<void>} */
@@ -41,9 +58,12 @@ export function campaignPage(root, id) {
       say("green", success);
     } catch (error) {
       const refused = error instanceof Refusal && error.status !== 503;
-      say("bad", error.status === 412
-        ? "Not saved: someone else changed this campaign while you typed. Check it, and try again."
-        : `${refused ? "Not saved" : "It may not have been saved"}: ${error.message}`);
+      say(
+        "bad",
+        error.status === 412
+          ? "Not saved: someone else changed this campaign while you typed. Check it, and try again."
+          : `${refused ? "Not saved" : "It may not have been saved"}: ${error.message}`,
+      );
     }
   }
 
@@ -53,7 +73,10 @@ export function campaignPage(root, id) {
   budget.oninput = () => (editedVersion ||= campaign.version);
   form.onsubmit = async (event) => {
     event.preventDefault();
-    await change({ daily_budget: budget.value.trim(), version: editedVersion || campaign.version }, "The budget is saved.");
+    await change(
+      { daily_budget: budget.value.trim(), version: editedVersion || campaign.version },
+      "The budget is saved.",
+    );
     editedVersion = 0;
   };
   pause.onclick = () =>
@@ -63,8 +86,12 @@ export function campaignPage(root, id) {
   async function refresh() {
     const [fresh, money, funnel] = await Promise.all([call(path), call(`${path}/money`), call(`${path}/funnel`)]);
     show(fresh);
-    fill(body, ...verdict(funnel),
-      el("div.split", spendCard(money, campaign), moneyCard(money)), funnelCard(funnel, campaign.time_zone));
+    fill(
+      body,
+      ...verdict(funnel),
+      el("div.split", spendCard(money, campaign), moneyCard(money)),
+      funnelCard(funnel, campaign.time_zone),
+    );
   }
   return { refreshes: [{ everyMillis: 2000, run: refresh }] };
 }
@@ -78,15 +105,25 @@ function verdict(funnel) {
 
 /** @type {(money: any, campaign: any) => HTMLElement} */
 function spendCard(money, campaign) {
-  return el("section.card",
-    el("div.row.apart", el("h2", `Spend against plan, ${money.day}`),
-      el("div.row.muted", el("span.key.amber", "Charged now"), money.plan.length > 0 && el("span.key.blue", "Plan"))),
-    el("div.row.apart",
+  return el(
+    "section.card",
+    el(
+      "div.row.apart",
+      el("h2", `Spend against plan, ${money.day}`),
+      el("div.row.muted", el("span.key.amber", "Charged now"), money.plan.length > 0 && el("span.key.blue", "Plan")),
+    ),
+    el(
+      "div.row.apart",
       figure("Charged", dollars(money.charged)),
       figure("Planned by now", money.planned ? dollars(money.planned) : "No plan"),
       figure("Of today's budget", percent(Number(money.charged), Number(money.budget))),
-      figure("Charged on all days", dollars(money.charged_all_days) + (campaign.total_budget ? ` of ${dollars(campaign.total_budget)}` : ""))),
-    planChart(money, campaign.time_zone));
+      figure(
+        "Charged on all days",
+        dollars(money.charged_all_days) + (campaign.total_budget ? ` of ${dollars(campaign.total_budget)}` : ""),
+      ),
+    ),
+    planChart(money, campaign.time_zone),
+  );
 }
 
 /** @type {(money: any) => HTMLElement} */
@@ -97,10 +134,20 @@ function moneyCard(money) {
     ...Object.entries(money.leased).map(([region, amount]) => [`Leased to ${region}`, amount, "blue"]),
     ["Free", money.free, "grey"],
   ].map(([label, amount, tone]) => ({ label, value: Number(amount), tone }));
-  const all = bar(parts, parts.reduce((sum, part) => sum + part.value, 0));
+  const all = bar(
+    parts,
+    parts.reduce((sum, part) => sum + part.value, 0),
+  );
   all.classList.add("tall");
-  return el("section.card.money", el("h2", "Where its money is"), figure("Today's budget", dollars(money.budget)), all,
-    ...parts.map((part) => el("div.row.apart", el(`span.key.muted.${part.tone}`, part.label), el("span", dollars(part.value)))));
+  return el(
+    "section.card.money",
+    el("h2", "Where its money is"),
+    figure("Today's budget", dollars(money.budget)),
+    all,
+    ...parts.map((part) =>
+      el("div.row.apart", el(`span.key.muted.${part.tone}`, part.label), el("span", dollars(part.value))),
+    ),
+  );
 }
 
 /** @type {(funnel: any, timeZone: string) => HTMLElement} */
@@ -114,8 +161,16 @@ function funnelCard(funnel, timeZone) {
     ["Bid", funnel.bid, "amber"],
     ["Won", funnel.won, "green"],
   ].map(([label, value, tone]) => ({ label, value, text: count(value), tone }));
-  return el("section.card.funnel",
-    el("div.row.apart", el("h2", "Funnel"),
-      el("span.muted", `Impressions since ${clock(funnel.since, timeZone)}, and all of today's wins. Matches that did not bid are sampled.`)),
-    bars(stages, Math.max(funnel.matched, funnel.won)));
+  return el(
+    "section.card.funnel",
+    el(
+      "div.row.apart",
+      el("h2", "Funnel"),
+      el(
+        "span.muted",
+        `Impressions since ${clock(funnel.since, timeZone)}, and all of today's wins. Matches that did not bid are sampled.`,
+      ),
+    ),
+    bars(stages, Math.max(funnel.matched, funnel.won)),
+  );
 }

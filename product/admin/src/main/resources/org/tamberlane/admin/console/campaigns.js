@@ -6,7 +6,17 @@ import { count, dollars } from "./format.js";
 
 const PAGE_ROWS = 50;
 const TYPING_PAUSE_MILLIS = 150;
-const HEADINGS = ["Campaign", "Advertiser", "Status", "Pacing", "Bid CPM", "Daily budget", "Charged", "Held", "Share of budget"];
+const HEADINGS = [
+  "Campaign",
+  "Advertiser",
+  "Status",
+  "Pacing",
+  "Bid CPM",
+  "Daily budget",
+  "Charged",
+  "Held",
+  "Share of budget",
+];
 
 /** Kept while the user looks at one campaign. */
 const query = { q: "", status: "", sort: "charged", page: 1, limit: PAGE_ROWS };
@@ -23,11 +33,13 @@ export function campaignsPage(root, report) {
     const mine = ++latest;
     const result = await call(`campaign-search?${new URLSearchParams(query)}`);
     if (mine === latest) {
-      fill(totals,
+      fill(
+        totals,
         el("div.card", figure("Campaigns", count(result.found))),
         el("div.card", figure("Daily budgets", dollars(result.budget))),
         el("div.card", figure("Charged today", dollars(result.charged))),
-        el("div.card", figure("Held", dollars(result.held))));
+        el("div.card", figure("Held", dollars(result.held))),
+      );
       fill(rows, ...result.campaigns.map(row));
       showPager(result.found);
     }
@@ -45,40 +57,68 @@ export function campaignsPage(root, report) {
     /** @type {(text: string, step: number, disabled: boolean) => HTMLElement} */
     const turn = (text, step, disabled) =>
       Object.assign(el("button", text), { disabled, onclick: () => ask({ page: query.page + step }) });
-    fill(pager,
-      el("span.muted", found === 0 ? "No campaign matches." : `${count((query.page - 1) * PAGE_ROWS + 1)} to ${count(last)} of ${count(found)}`),
-      el("div.row", turn("Previous", -1, query.page === 1), turn("Next", 1, last >= found)));
+    fill(
+      pager,
+      el(
+        "span.muted",
+        found === 0
+          ? "No campaign matches."
+          : `${count((query.page - 1) * PAGE_ROWS + 1)} to ${count(last)} of ${count(found)}`,
+      ),
+      el("div.row", turn("Previous", -1, query.page === 1), turn("Next", 1, last >= found)),
+    );
   }
 
   /** @type {(name: "status" | "sort", labels: Record<string, string>) => HTMLElement} */
   function choice(name, labels) {
-    const select = set(el("select", ...Object.entries(labels).map(([value, label]) => new Option(label, value))), { "aria-label": name });
+    const select = set(el("select", ...Object.entries(labels).map(([value, label]) => new Option(label, value))), {
+      "aria-label": name,
+    });
     return Object.assign(select, { value: query[name], onchange: () => ask({ [name]: select.value }) });
   }
 
-  const search = set(el("input"), { id: "search", type: "search", value: query.q, placeholder: "Search by id or advertiser", "aria-label": "Search" });
+  const search = set(el("input"), {
+    id: "search",
+    type: "search",
+    value: query.q,
+    placeholder: "Search by id or advertiser",
+    "aria-label": "Search",
+  });
   search.oninput = () => {
     clearTimeout(typing);
     typing = setTimeout(() => ask({ q: search.value }), TYPING_PAUSE_MILLIS);
   };
-  fill(root, el("h1", "Campaigns"), totals,
-    el("div.row", search,
+  fill(
+    root,
+    el("h1", "Campaigns"),
+    totals,
+    el(
+      "div.row",
+      search,
       choice("status", { "": "Any status", active: "Active", paused: "Paused", archived: "Archived" }),
-      choice("sort", { charged: "Most charged", budget: "Largest budget", id: "By id" })),
+      choice("sort", { charged: "Most charged", budget: "Largest budget", id: "By id" }),
+    ),
     el("div.card.table", el("table", el("thead", el("tr", ...HEADINGS.map((text) => el("th", text)))), rows)),
-    pager);
+    pager,
+  );
   return { refreshes: [{ everyMillis: 5000, run: refresh }] };
 }
 
 /** @type {(campaign: any) => HTMLElement} */
 function row(campaign) {
-  const parts = [{ value: Number(campaign.charged), tone: "amber" }, { value: Number(campaign.held), tone: "violet" }];
-  return el("tr", ...[
-    set(el("a", campaign.id), { href: `#/campaigns/${encodeURIComponent(campaign.id)}` }),
-    campaign.advertiser,
-    pill(campaign.status, campaign.status),
-    el("span.muted", campaign.pacing),
-    ...[campaign.bid_cpm, campaign.budget, campaign.charged, campaign.held].map(dollars),
-    bar(parts, Number(campaign.budget)),
-  ].map((cell) => el("td", cell)));
+  const parts = [
+    { value: Number(campaign.charged), tone: "amber" },
+    { value: Number(campaign.held), tone: "violet" },
+  ];
+  return el(
+    "tr",
+    ...[
+      set(el("a", campaign.id), { href: `#/campaigns/${encodeURIComponent(campaign.id)}` }),
+      campaign.advertiser,
+      pill(campaign.status, campaign.status),
+      el("span.muted", campaign.pacing),
+      ...[campaign.bid_cpm, campaign.budget, campaign.charged, campaign.held].map(dollars),
+      bar(parts, Number(campaign.budget)),
+    ].map((cell) => el("td", cell)),
+  );
 }

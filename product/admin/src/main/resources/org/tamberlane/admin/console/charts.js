@@ -26,18 +26,28 @@ export function sparkline(label, height, series) {
   const curves = series
     .filter(({ values }) => values.length > 1)
     .flatMap(({ values, tone }) =>
-      curve(values.map((value, i) => [(100 * i) / (values.length - 1), 100 - (100 * value) / top]), tone, 100));
+      curve(
+        values.map((value, i) => [(100 * i) / (values.length - 1), 100 - (100 * value) / top]),
+        tone,
+        100,
+      ),
+    );
   const frame = { class: "chart", height, viewBox: "0 0 100 100", preserveAspectRatio: "none" };
   return svg("svg", { ...frame, role: "img", "aria-label": label }, ...curves);
 }
 
 /** @type {(parts: {value: number, tone: string}[], all: number) => HTMLElement} */
 export function bar(parts, all) {
-  return el("div.bar", ...parts.filter(({ value }) => value > 0).map(({ value, tone }) => {
-    const part = el(`i.${tone}`);
-    part.style.width = `max(2px, ${Math.min(100, (100 * value) / all)}%)`;
-    return part;
-  }));
+  return el(
+    "div.bar",
+    ...parts
+      .filter(({ value }) => value > 0)
+      .map(({ value, tone }) => {
+        const part = el(`i.${tone}`);
+        part.style.width = `max(2px, ${Math.min(100, (100 * value) / all)}%)`;
+        return part;
+      }),
+  );
 }
 
 /** @type {(rows: {label: string, value: number, text: string, tone: string}[], all: number) => HTMLElement} */
@@ -66,9 +76,12 @@ export function planChart(money, timeZone) {
   });
   const plan = money.plan.map((/** @type {any} */ point) => [x(Date.parse(point.time)), y(point.planned)]);
   const now = x(Date.parse(money.time));
-  return svg("svg", { class: "chart", viewBox: "0 0 770 262", role: "img", "aria-label": "Spend against plan" },
+  return svg(
+    "svg",
+    { class: "chart", viewBox: "0 0 770 262", role: "img", "aria-label": "Spend against plan" },
     ...axes,
     ...(plan.length > 0 ? curve(plan, "blue", floor, "dashed") : []),
     svg("line", { class: "line amber", x1: now, x2: now, y1: floor, y2: y(money.charged) }),
-    svg("circle", { class: "amber", cx: now, cy: y(money.charged), r: 6 }));
+    svg("circle", { class: "amber", cx: now, cy: y(money.charged), r: 6 }),
+  );
 }

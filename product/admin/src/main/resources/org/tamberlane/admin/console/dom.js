@@ -22,7 +22,7 @@ export function fill(element, ...children) {
 
 /** @type {<T extends Element>(element: T, attributes: Record<string, string | number>) => T} */
 export function set(element, attributes) {
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, String(value)));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
   return element;
 }
 

@@ -19,12 +19,20 @@ const REASONS = {
 export function fleetPage(root) {
   const switches = el("div.stack");
   const body = el("div.stack");
-  fill(root, el("div.row.apart", el("h1", "Fleet"), el("span.muted", "Live, with the last two minutes")), switches, body);
+  fill(
+    root,
+    el("div.row.apart", el("h1", "Fleet"), el("span.muted", "Live, with the last two minutes")),
+    switches,
+    body,
+  );
   switches.hidden = true;
   return {
     // Apart, because traffic and nodes still answer while the ledger has no leader.
     refreshes: [
-      { everyMillis: 1000, run: async () => showTraffic(body, ...(await Promise.all([call("traffic"), call("nodes")]))) },
+      {
+        everyMillis: 1000,
+        run: async () => showTraffic(body, ...(await Promise.all([call("traffic"), call("nodes")]))),
+      },
       { everyMillis: 3000, run: async () => showSwitches(switches, await call("bidding")) },
     ],
   };
@@ -43,15 +51,28 @@ function showSwitches(switches, bidding) {
 /** @type {(body: HTMLElement, traffic: any, status: any) => void} */
 function showTraffic(body, { fleet, regions }, { nodes }) {
   /** @type {(label: string, value: string, values: number[], tone: string) => HTMLElement} */
-  const tile = (label, value, values, tone) => el("div.card", figure(label, value), sparkline(label, 48, [{ values, tone }]));
-  fill(body,
-    el("div.columns",
+  const tile = (label, value, values, tone) =>
+    el("div.card", figure(label, value), sparkline(label, 48, [{ values, tone }]));
+  fill(
+    body,
+    el(
+      "div.columns",
       tile("Requests a second", count(fleet.requests), fleet.history.requests, "blue"),
       tile("Bids a second", count(fleet.bids), fleet.history.bids, "amber"),
       tile("Wins a second", count(fleet.wins), fleet.history.wins, "green"),
-      tile("Latency, 99th percentile", millis(fleet.p99_ms), fleet.history.p99_ms, "violet")),
-    el("div.columns", ...Object.entries(regions).map(([name, traffic]) =>
-      regionCard(name, traffic, nodes.filter((/** @type {any} */ node) => node.region === name)))));
+      tile("Latency, 99th percentile", millis(fleet.p99_ms), fleet.history.p99_ms, "violet"),
+    ),
+    el(
+      "div.columns",
+      ...Object.entries(regions).map(([name, traffic]) =>
+        regionCard(
+          name,
+          traffic,
+          nodes.filter((/** @type {any} */ node) => node.region === name),
+        ),
+      ),
+    ),
+  );
 }
 
 /** @type {(name: string, traffic: any, nodes: any[]) => HTMLElement} */
@@ -61,20 +82,39 @@ function regionCard(name, traffic, nodes) {
   const reasons = Object.entries(traffic.no_bids)
     .filter(([, rate]) => rate > 0)
     .sort((a, b) => b[1] - a[1])
-    .map(([reason, rate]) => ({ label: reasonLabel(reason), value: rate, text: percent(rate, traffic.requests), tone: "grey" }));
-  return el("section.card.region",
-    el("div.row.apart", el("h2", name),
-      troubled.length > 0 ? pill("bad", `${troubled.length} of ${nodes.length} not ready`) : pill("ready", "Healthy")),
-    el("div.row.apart",
-      figure("Requests/s", count(traffic.requests)), figure("Median", millis(traffic.p50_ms)), figure("p99", millis(traffic.p99_ms))),
+    .map(([reason, rate]) => ({
+      label: reasonLabel(reason),
+      value: rate,
+      text: percent(rate, traffic.requests),
+      tone: "grey",
+    }));
+  return el(
+    "section.card.region",
+    el(
+      "div.row.apart",
+      el("h2", name),
+      troubled.length > 0 ? pill("bad", `${troubled.length} of ${nodes.length} not ready`) : pill("ready", "Healthy"),
+    ),
+    el(
+      "div.row.apart",
+      figure("Requests/s", count(traffic.requests)),
+      figure("Median", millis(traffic.p50_ms)),
+      figure("p99", millis(traffic.p99_ms)),
+    ),
     sparkline(`Requests and bids in ${name}`, 96, [
-      { values: traffic.history.requests, tone: "blue" }, { values: traffic.history.bids, tone: "amber" }]),
+      { values: traffic.history.requests, tone: "blue" },
+      { values: traffic.history.bids, tone: "amber" },
+    ]),
     el("div.row.muted", el("span.key.blue", "Requests"), el("span.key.amber", "Bids")),
     el("p.section", "Nodes"),
-    el("div.row.nodes", ...named.map((node) => nodePill(node, name)),
-      nodes.length > named.length && el("span.muted", `and ${count(nodes.length - named.length)} more`)),
+    el(
+      "div.row.nodes",
+      ...named.map((node) => nodePill(node, name)),
+      nodes.length > named.length && el("span.muted", `and ${count(nodes.length - named.length)} more`),
+    ),
     el("p.section", "No-bids, as a share of requests"),
-    reasons.length > 0 ? bars(reasons, traffic.requests) : el("p.muted", "None just now."));
+    reasons.length > 0 ? bars(reasons, traffic.requests) : el("p.muted", "None just now."),
+  );
 }
 
 /** @type {(reason: string) => string} */

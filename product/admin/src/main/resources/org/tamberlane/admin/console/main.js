@@ -37,7 +37,11 @@ function show() {
   const inCampaigns = section === "campaigns";
   document.getElementById("nav-fleet").ariaCurrent = inCampaigns ? null : "page";
   document.getElementById("nav-campaigns").ariaCurrent = inCampaigns ? "page" : null;
-  const page = !inCampaigns ? fleetPage(main) : id ? campaignPage(main, decodeURIComponent(id)) : campaignsPage(main, report);
+  const page = !inCampaigns
+    ? fleetPage(main)
+    : id
+      ? campaignPage(main, decodeURIComponent(id))
+      : campaignsPage(main, report);
   page.refreshes.forEach(keepFresh);
 }
 
@@ -55,7 +59,10 @@ async function keepFresh(refresh) {
 /** @type {(work: Promise<void>, source?: unknown) => Promise<void>} */
 async function report(work, source = "user") {
   const mine = visit;
-  const error = await work.then(() => undefined, (failure) => failure);
+  const error = await work.then(
+    () => undefined,
+    (failure) => failure,
+  );
   if (mine !== visit) {
     return;
   }
@@ -70,7 +77,10 @@ async function report(work, source = "user") {
 function showTrouble(source, error) {
   troubles.delete("user");
   if (error) {
-    const text = error instanceof Refusal ? error.message : `this node does not answer, so the figures may be old (${error.message})`;
+    const text =
+      error instanceof Refusal
+        ? error.message
+        : `this node does not answer, so the figures may be old (${error.message})`;
     troubles.set(source, `${text[0].toUpperCase()}${text.slice(1)}.`);
   } else {
     troubles.delete(source);
