@@ -35,6 +35,22 @@ still need. So both lines only advance, and after a shortening nothing closes un
 When a day ends and the new zone is still on the same date, either the next date opens early or today runs on. We let it run on:
 a date then never starts before its own midnight. An `even` campaign may be quiet for those extra hours.
 
+## Time-zone rules go through the log
+
+At first each replica took midnights from its own JDK. During a rolling upgrade two JDKs can disagree about a zone, and then
+turn its day at different entries; one that lacks a new zone could not even decode the entry, and would stop at every replay.
+
+| Option | Why not |
+|---|---|
+| The leader logs each day's end | A day could not turn until the leader had spoken, and a new campaign's first day would need the same. |
+| A table of offsets for the coming year | It runs out, so it needs refreshing, and a rule for when it has. |
+| Ship one copy of the database in the release | Two releases disagree just as two JDKs do. |
+| **An edit carries its zones' rules, and the books keep the newest edition** | Chosen. The yearly rules hold for ever, so nothing runs out. |
+
+Had the leader's rules simply won, a mixed fleet would flip at each election, so the edition decides. A leader with a newer one
+logs it. An offer now holds its zone's name, and not a `ZoneId`, which can't be made for a zone that the JDK lacks. Bidders still
+use their own rules for `hours_of_week`, which moves no replicated state.
+
 ## A restore counts ids on from the wall time
 
 A fixed jump would reuse ids if one backup were restored twice. Lease ids and feed sequences restart from the time of the restore.
@@ -42,7 +58,5 @@ Campaign numbers can't jump, as they index arrays, so the books remember how man
 
 ## Known limits
 
-- Midnights come from the JDK's time-zone rules. Replicas on JDKs that disagree about a campaign's zone would turn its day at
-  different entries, and diverge. Logging each day's end from the leader would close this.
 - Heap: every broker holds an account of every open campaign, so 400,000 campaigns and eight brokers are 3.2 M accounts, and
   1.4 GB before the first win. An hour of bitmaps at 120,000 wins a second does not fit beside them in 2 GB; that takes two shards.

@@ -112,7 +112,9 @@ public final class Catalog {
     /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
     private static @Nullable Offer offerOf(Pending pending) {
         try {
-            return CampaignCodec.decodeOffer(pending.definition().offer());
+            Offer offer = CampaignCodec.decodeOffer(pending.definition().offer());
+            var _ = offer.timeZone(); // Throws if this JDK lacks the zone.
+            return offer;
         } catch (RuntimeException e) {
             LOG.error(
                     "Cannot read campaign {} of shard {}", pending.definition().campaign(), pending.shard(), e);

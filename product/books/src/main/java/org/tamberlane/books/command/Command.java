@@ -37,8 +37,28 @@ public sealed interface Command {
     /** Records wins and final losses. The receipts go to {@code peer}. */
     record Settle(String peer, Notices notices) implements Command {}
 
-    /** Writes campaigns, each on its own merits. The result is {@link Result.Edited}. */
-    record Edit(String actor, List<CampaignWrite> writes) implements Command {}
+    /**
+     * Writes campaigns, each on its own merits. The result is {@link Result.Edited}.
+     *
+     * @param zones the rules of every time zone that the campaigns name
+     */
+    record Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) implements Command {
+        /** With the rules of the JDK that proposes it. */
+        public Edit(String actor, List<CampaignWrite> writes) {
+            this(
+                    actor,
+                    writes,
+                    writes.stream()
+                            .map(write -> write.campaign().offer().zoneName())
+                            .distinct()
+                            .map(name -> Zone.inThisJdk(name)
+                                    .orElseThrow(() -> new IllegalArgumentException("unknown time zone " + name)))
+                            .toList());
+        }
+    }
+
+    /** Replaces time zones' rules with newer ones. A day that has begun keeps its end. */
+    record LearnZones(List<Zone> zones) implements Command {}
 
     /**
      * Stops or resumes bidding in one scope, and leaves the others as they are.

@@ -1,5 +1,6 @@
 package org.tamberlane.books.command;
 
+import java.time.DateTimeException;
 import java.util.List;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -28,7 +29,8 @@ public final class CommandCodec {
 
         SWITCH,
         RESTORE,
-        MARK_SCARCE
+        MARK_SCARCE,
+        LEARN_ZONES
     }
 
     private static final Type[] TYPES = Type.values();
@@ -48,7 +50,7 @@ public final class CommandCodec {
         List<Command> commands;
         try {
             commands = in.list(CommandCodec::read);
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedException("damaged log entry: " + e.getMessage());
         }
         if (!in.atEnd()) {
@@ -74,7 +76,11 @@ public final class CommandCodec {
                         .list(renew.allotments(), CommandCodec::writeAllotment);
             case Command.Settle settle -> Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices());
             case Command.Edit edit ->
-                out.choice(Type.EDIT).text(edit.actor()).list(edit.writes(), CommandCodec::writeCampaign);
+                out.choice(Type.EDIT)
+                        .text(edit.actor())
+                        .list(edit.writes(), CommandCodec::writeCampaign)
+                        .list(edit.zones(), Zone::write);
+            case Command.LearnZones learn -> out.choice(Type.LEARN_ZONES).list(learn.zones(), Zone::write);
 
             case Command.MarkScarce mark ->
                 out.choice(Type.MARK_SCARCE)
@@ -96,7 +102,8 @@ public final class CommandCodec {
             case RENEW ->
                 new Command.Renew(in.text(), readMessage(in, Renewal.class), in.list(CommandCodec::readAllotment));
             case SETTLE -> new Command.Settle(in.text(), readMessage(in, Notices.class));
-            case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign));
+            case EDIT -> new Command.Edit(in.text(), in.list(CommandCodec::readCampaign), in.list(Zone::read));
+            case LEARN_ZONES -> new Command.LearnZones(in.list(Zone::read));
 
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
             case SWITCH -> new Command.Switch(in.choice(Command.Switch.Scope.values()), in.text(), in.flag());

@@ -6,6 +6,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.pacing.Pacer;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
@@ -30,6 +31,8 @@ public final class Leader {
     /** With nothing else to log, ledger time advances in steps of this length. */
     private static final long IDLE_STEP_MILLIS = 100;
 
+    private static final long ZONE_CHECK_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
+
     private final ShardState state;
     private final BooksSettings settings;
     private final Pacer pacer;
@@ -37,6 +40,7 @@ public final class Leader {
     private final LedgerClock clock;
     private final Backlog backlog = new Backlog();
     private long lastEntryNanos;
+    private long lastZoneCheckNanos;
 
     public Leader(Books books, BooksSettings settings, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
@@ -44,6 +48,7 @@ public final class Leader {
         this.pacer = pacer;
         this.outbox = outbox;
         this.clock = new LedgerClock(nowNanos);
+        this.lastZoneCheckNanos = nowNanos - ZONE_CHECK_NANOS;
         this.lastEntryNanos = nowNanos - BATCH_NANOS;
     }
 
@@ -76,6 +81,10 @@ public final class Leader {
         if (step != null) {
             entry.add(step);
         }
+        if (nowNanos - lastZoneCheckNanos >= ZONE_CHECK_NANOS) {
+            lastZoneCheckNanos = nowNanos;
+            offerNewerZones(entry);
+        }
         entry.addAll(pacer.review(state));
         backlog.drainTo(entry, this::withGrants);
         if (!entry.isEmpty()) {
@@ -90,6 +99,16 @@ public final class Leader {
             if (result instanceof Result.Answer answer) {
                 outbox.send(answer.peer(), answer.message());
             }
+        }
+    }
+
+    /** This is how an upgrade of the JDK reaches campaigns that nobody edits. */
+    private void offerNewerZones(List<Command> entry) {
+        List<Zone> newer = state.zones().stream()
+                .flatMap(known -> Zone.inThisJdk(known.name()).filter(own -> own.isNewerThan(known)).stream())
+                .toList();
+        if (!newer.isEmpty()) {
+            entry.add(new Command.LearnZones(newer));
         }
     }
 

@@ -1,8 +1,8 @@
 package org.tamberlane.books.pacing;
 
 import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
+import java.time.OffsetDateTime;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import org.tamberlane.books.state.CampaignBook;
 
@@ -27,13 +27,13 @@ public final class Plan {
     private static final long SLOT_MILLIS = 300_000;
 
     /** What a plan depends on. Times are wall times, and no hours means all. */
-    public record Schedule(long startMillis, long endMillis, ZoneId zone, List<Integer> hoursOfWeek) {
+    public record Schedule(long startMillis, long endMillis, ZoneRules zone, List<Integer> hoursOfWeek) {
         /** Today's, up to the end of the flight if that comes first. */
         public static Schedule of(CampaignBook book) {
             return new Schedule(
                     book.today().startMillis(),
                     Math.min(book.today().endMillis(), book.terms().endMillis()),
-                    book.terms().zone(),
+                    book.zone().rules(),
                     book.campaign().offer().targeting().hoursOfWeek());
         }
     }
@@ -51,7 +51,8 @@ public final class Plan {
         double[] traffic = new double[slots];
         long biddingMillis = 0;
         for (int slot = 0; slot < slots; slot++) {
-            ZonedDateTime time = Instant.ofEpochMilli(slotStart(slot)).atZone(schedule.zone());
+            Instant start = Instant.ofEpochMilli(slotStart(slot));
+            OffsetDateTime time = start.atOffset(schedule.zone().getOffset(start));
             int hourOfWeek = (time.getDayOfWeek().getValue() - 1) * 24 + time.getHour();
             if (schedule.hoursOfWeek().isEmpty() || schedule.hoursOfWeek().contains(hourOfWeek)) {
                 traffic[slot] = TRAFFIC[time.getHour()];

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.BudgetChange;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
@@ -20,6 +21,8 @@ public final class CampaignBook extends Page {
     /** The days that are not yet packed, oldest first. The last is today. */
     private final List<Day> days = new ArrayList<>(2);
 
+    private final Zones zones;
+
     final List<LedgerAccount> accounts = new ArrayList<>(0);
     final List<BudgetChange> budgetChanges = new ArrayList<>(1);
     CampaignTerms terms;
@@ -30,7 +33,8 @@ public final class CampaignBook extends Page {
     private long lifetimeChargedNanos;
     private long lifetimeHeldNanos;
 
-    CampaignBook(CampaignTerms terms, Definition definition, Listing listing, List<Day> days) {
+    CampaignBook(Zones zones, CampaignTerms terms, Definition definition, Listing listing, List<Day> days) {
+        this.zones = zones;
         this.terms = terms;
         this.definition = definition;
         this.listing = listing;
@@ -43,6 +47,10 @@ public final class CampaignBook extends Page {
 
     public CampaignTerms terms() {
         return terms;
+    }
+
+    public Zone zone() {
+        return zones.get(terms.zoneName());
     }
 
     public Listing listing() {
@@ -126,9 +134,9 @@ public final class CampaignBook extends Page {
         if (wallMillis < ending.endMillis) {
             return false;
         }
-        Day next = Day.at(wallMillis, terms.zone(), terms.dailyNanos());
+        Day next = Day.at(wallMillis, zone(), terms.dailyNanos());
         if (next.epochDay() <= ending.epochDay()) {
-            ending.endMillis = Day.startOf(ending.date().plusDays(1), terms.zone());
+            ending.endMillis = zone().startMillis(ending.date().plusDays(1));
             return false;
         }
         ending.lastStampMillis = lastStampMillis;
@@ -162,9 +170,9 @@ public final class CampaignBook extends Page {
         out.list(accounts, (item, account) -> account.write(item));
     }
 
-    static CampaignBook read(WireReader in, Leases leases) {
+    static CampaignBook read(WireReader in, Zones zones, Leases leases) {
         var book = new CampaignBook(
-                CampaignTerms.read(in), Parts.readDefinition(in), Parts.readListing(in), in.list(Day::read));
+                zones, CampaignTerms.read(in), Parts.readDefinition(in), Parts.readListing(in), in.list(Day::read));
         book.packedDays = in.bytes();
         book.budgetChanges.addAll(in.list(CampaignBook::readChange));
         book.lifetimeChargedNanos = in.amount();

@@ -1,6 +1,5 @@
 package org.tamberlane.books.state;
 
-import java.time.ZoneId;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
@@ -22,7 +21,7 @@ public record CampaignTerms(
         long dailyNanos,
         long totalNanos,
         long bidNanos,
-        ZoneId zone,
+        String zoneName,
         long startMillis,
         long endMillis) {
     public static final long UNLIMITED = Long.MAX_VALUE;
@@ -40,7 +39,7 @@ public record CampaignTerms(
                         ? UNLIMITED
                         : campaign.totalBudget().nanos(),
                 offer.bidCostNanos(),
-                offer.timeZone(),
+                offer.zoneName(),
                 offer.startTime() == null ? 0 : offer.startTime().toEpochMilli(),
                 offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli());
     }
@@ -68,7 +67,7 @@ public record CampaignTerms(
     void write(WireWriter out) {
         out.text(id).text(advertiser).number(version).choice(status).choice(pacing);
         out.number(dailyNanos).number(totalNanos).number(bidNanos);
-        out.text(zone.getId()).number(startMillis).number(endMillis);
+        out.text(zoneName).number(startMillis).number(endMillis);
     }
 
     static CampaignTerms read(WireReader in) {
@@ -81,7 +80,7 @@ public record CampaignTerms(
                 in.amount(),
                 in.amount(),
                 in.amount(),
-                ZoneId.of(in.text()),
+                in.text(),
                 in.number(),
                 in.number());
     }

@@ -24,6 +24,7 @@ final class Catalogue {
     private final List<CampaignBook> byNumber = new ArrayList<>();
     private final NavigableMap<String, CampaignBook> byId = new TreeMap<>();
     private final Timeline timeline;
+    final Zones zones = new Zones();
     final Feed<Listing> listings = new Feed<>();
     final Feed<Definition> definitions = new Feed<>();
 
@@ -121,7 +122,7 @@ final class Catalogue {
 
     private void create(String actor, CampaignTerms terms, byte[] offer) {
         long now = timeline.wallMillis();
-        Day day = Day.at(now, terms.zone(), terms.dailyNanos());
+        Day day = Day.at(now, zones.get(terms.zoneName()), terms.dailyNanos());
         day.replan(now);
         var definition = new Definition(++sequence, byNumber.size(), offer);
         var listing = new Listing(
@@ -133,7 +134,7 @@ final class Catalogue {
                 definition.sequence(),
                 terms.bidNanos(),
                 false);
-        var book = new CampaignBook(terms, definition, listing, List.of(day));
+        var book = new CampaignBook(zones, terms, definition, listing, List.of(day));
         add(book);
         definitions.add(definition);
         listings.add(listing);

@@ -1,11 +1,10 @@
 package org.tamberlane.books.state;
 
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.WinRow;
+import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -39,14 +38,13 @@ public final class Day {
     }
 
     /** The day that a wall time falls in. */
-    static Day at(long wallMillis, ZoneId zone, long budgetNanos) {
-        LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(wallMillis), zone);
+    static Day at(long wallMillis, Zone zone, long budgetNanos) {
+        LocalDate date = zone.dateAt(wallMillis);
         return new Day(
-                Math.toIntExact(date.toEpochDay()), startOf(date, zone), startOf(date.plusDays(1), zone), budgetNanos);
-    }
-
-    static long startOf(LocalDate date, ZoneId zone) {
-        return date.atStartOfDay(zone).toInstant().toEpochMilli();
+                Math.toIntExact(date.toEpochDay()),
+                zone.startMillis(date),
+                zone.startMillis(date.plusDays(1)),
+                budgetNanos);
     }
 
     public LocalDate date() {

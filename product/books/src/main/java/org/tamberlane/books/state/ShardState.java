@@ -11,6 +11,7 @@ import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.Snapshot;
@@ -72,7 +73,12 @@ public final class ShardState {
                 yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
             }
             case Command.Settle settle -> new Result.Answer(settle.peer(), settle(settle.notices(), winLog));
+            case Command.LearnZones learn -> {
+                catalogue.zones.learn(learn.zones());
+                yield Result.DONE;
+            }
             case Command.Edit edit -> {
+                catalogue.zones.learn(edit.zones());
                 List<WriteOutcome> written = new ArrayList<>();
                 edit.writes().forEach(write -> written.add(catalogue.write(edit.actor(), write)));
                 yield new Result.Edited(written);
@@ -119,6 +125,10 @@ public final class ShardState {
         return Definitions.page(fetch, catalogue.definitions);
     }
 
+    public Collection<Zone> zones() {
+        return catalogue.zones.all();
+    }
+
     public Stops stops() {
         return stops;
     }
@@ -135,7 +145,7 @@ public final class ShardState {
     public Snapshot capture() {
         var header = new WireWriter();
         timeline.write(header);
-        header.number(catalogue.sequence);
+        header.number(catalogue.sequence).list(zones(), Zone::write);
         leases.write(header);
         outcomes.write(header);
         Parts.writeStops(header, stops);
@@ -150,13 +160,14 @@ public final class ShardState {
         WireReader header = snapshot.next();
         state.timeline.read(header);
         state.catalogue.sequence = header.amount();
+        state.catalogue.zones.learn(header.list(Zone::read));
         state.leases.read(header);
         state.outcomes.read(header);
         state.stops = Parts.readStops(header);
         state.restores.addAll(header.list(item -> new Epoch(item.amount(), item.index())));
         List<CampaignBook> books = new ArrayList<>();
         for (int left = header.index(); left > 0; left--) {
-            CampaignBook book = CampaignBook.read(snapshot.next(), state.leases);
+            CampaignBook book = CampaignBook.read(snapshot.next(), state.catalogue.zones, state.leases);
             book.accounts.forEach(state.leases::load);
             books.add(book);
         }

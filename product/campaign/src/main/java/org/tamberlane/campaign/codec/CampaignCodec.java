@@ -3,7 +3,6 @@ package org.tamberlane.campaign.codec;
 import java.nio.BufferUnderflowException;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tamberlane.campaign.Campaign;
@@ -81,7 +80,7 @@ public final class CampaignCodec {
     private static void putOffer(ByteSink out, Offer offer) {
         out.putText(offer.id());
         out.putLong(offer.bidCpm().nanos());
-        out.putText(offer.timeZone().getId());
+        out.putText(offer.zoneName());
         out.putOptional(offer.startTime(), time -> out.putLong(time.toEpochMilli()));
         out.putOptional(offer.endTime(), time -> out.putLong(time.toEpochMilli()));
         putTargeting(out, offer.targeting());
@@ -92,7 +91,7 @@ public final class CampaignCodec {
         return new Offer(
                 in.getText(),
                 new Money(in.getLong()),
-                ZoneId.of(in.getText()),
+                in.getText(),
                 in.getOptional(() -> Instant.ofEpochMilli(in.getLong())),
                 in.getOptional(() -> Instant.ofEpochMilli(in.getLong())),
                 getTargeting(in),

@@ -52,7 +52,7 @@ public final class CampaignJson {
         }
         json.put("bid_cpm", offer.bidCpm().toString())
                 .put("pacing", Json.name(campaign.pacing()))
-                .put("time_zone", offer.timeZone().getId());
+                .put("time_zone", offer.zoneName());
         if (offer.startTime() != null) {
             json.put("start_time", offer.startTime().toString());
         }
