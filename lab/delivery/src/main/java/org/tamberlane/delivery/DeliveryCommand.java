@@ -31,6 +31,9 @@ public final class DeliveryCommand implements Subcommand, Runnable {
                     "For the cases that run a mix; 40,000 need about 30 GB with 600 bidders. Default: ${DEFAULT-VALUE}.")
     int campaigns;
 
+    @Option(names = "--seconds", defaultValue = "600", description = "How long MIXED runs. Default: ${DEFAULT-VALUE}.")
+    int seconds;
+
     @Option(names = "--seed", defaultValue = "1")
     long seed;
 
@@ -42,7 +45,7 @@ public final class DeliveryCommand implements Subcommand, Runnable {
         PrintWriter out = spec.commandLine().getOut();
         for (Case each : cases) {
             out.println(each);
-            each.run(new Case.Size(bidders, campaigns, seed))
+            each.run(new Case.Size(bidders, campaigns, seconds, seed))
                     .byName()
                     .forEach((name, value) -> out.printf("%,14.2f  %s%n", value, name));
             out.flush();

@@ -15,8 +15,11 @@ public enum Case {
     EVEN_DAY(DayCases::evenDay),
     LOW_WIN_RATES(DayCases::lowWinRates);
 
-    /** @param campaigns for the cases that run a mix of them */
-    public record Size(int bidders, int campaigns, long seed) {}
+    /**
+     * @param campaigns for the cases that run a mix of them
+     * @param seconds how long {@link #MIXED} runs
+     */
+    public record Size(int bidders, int campaigns, int seconds, long seed) {}
 
     @SuppressWarnings("ImmutableEnumChecker")
     private final BiConsumer<Size, Figures> body;

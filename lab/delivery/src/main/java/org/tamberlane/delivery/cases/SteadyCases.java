@@ -12,13 +12,13 @@ final class SteadyCases {
 
     private SteadyCases() {}
 
-    /** Two win windows of a mix of campaigns, from their creation. */
+    /** A mix of campaigns, from their creation. */
     static void mixed(Case.Size size, Figures figures) {
         var market = new Market(size.bidders(), NOON, size.seed());
         market.write(Mix.draw(size.campaigns(), market.random));
         market.rest(3_000);
         Fleet.Traffic before = market.fleet.traffic();
-        long seconds = 2 * Fleet.WIN_WINDOW_MILLIS / 1_000;
+        long seconds = size.seconds();
         market.run(seconds * 1_000);
         Map<String, Long> spend = Mix.byKind(market.lines, line -> line.spendNanos);
         Mix.byKind(market.lines, line -> line.referenceSpendNanos)

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** The delivery targets, on a fleet small enough to be quick. All time here is virtual. */
 class DeliveryTest {
-    private static final Case.Size SIZE = new Case.Size(40, 200, 7);
+    private static final Case.Size SIZE = new Case.Size(40, 200, 600, 7);
 
     @Test
     void everyKindOfCampaignDelivers() {
