@@ -26,7 +26,8 @@ came back 343.5 s after the cut, with 340 s allowed. From the timings and the co
 bidder's lease to expire, and up to 5 s more to report its leftover as used. The ledger dates that by the broker's stamp at
 that moment, and adds the permit (1.5 s), the period (up to 5 s) and the grace (15 s). That is up to 36.5 s of the 40,
 so an election or a frozen bidder's last renewal can use up the rest. A lost broker's money took the window plus about 21 s.
-A broker now reports an expired lease at once, with the stamp that it last gave that bidder. The table below is from before that change.
+A broker now reports an expired lease at once, with the stamp that it last gave that bidder. The same run then took
+321.5 s at worst. The table below is from before that change.
 
 **The exchange could invent late bids.** Two runs showed 6 and 7 bids about 190 ms late, at the moment of a kill. The
 first guess was a bidder thread that had lost its processor inside the guarded send. But in the run that was examined, ten answers had
@@ -34,11 +35,11 @@ arrived in reverse order, 10 µs apart, as when a dying process's sockets are cl
 overwrites its receive time. A probe confirmed it: bytes sent at 0 ms and closed at 300 ms were stamped 311 ms, and
 0.05 ms without the close. It needs the generator to stall across the kill. Such an answer's time is unknown, so it now counts as undecided.
 
-**Late bids on new connections, not explained.** In the full-disk run, before any fault, 23 bids were late; those examined took 86 to 92 ms
+**Late bids on new connections.** In the full-disk run, before any fault, 23 bids were late; those examined took 86 to 92 ms
 with 80 ms allowed. The guard was on, and the exchange was still opening its connections. One bidder gave no-bids
 until 59 ms after a burst of requests, fell silent for 33 ms, and then bid on requests of the same burst. So it took them to be
-at least 20 ms younger than they were. The suspects are the arrival clock of a connection just accepted, and a starved
-kernel that delivered loopback packets late. Neither has been tested.
+at least 20 ms younger than they were. The accept loop was taking one connection a turn, and dating the rest of
+the queue too late; see [request-arrival-time.md](request-arrival-time.md).
 
 **The audit blamed rightful write-offs**; see [auditing-from-outside.md](auditing-from-outside.md).
 
@@ -64,3 +65,17 @@ Seed 4711. No run overspent, or lost or doubled an acknowledged win.
 | Wall clocks wrong by a day | 128,705 | 25,390 | 0 | 834 ms | 332.1 s |
 
 In the first five, load ran to the end. In the rest it stopped 50 s after the bulk pause.
+
+## Power loss on separate machines
+
+Five ledger machines and four for brokers and bidders, in four sites 70–150 ms apart, at `ca43610` with the 5-minute window, 40,000
+campaigns and 12,000 requests a second for 400 s. Power was cut, dropping unsynced writes, to the leader; to all five
+ledgers, and to a bidder while they were down; to all nine machines; and to the five again. All ledger disks were also
+held to 60 operations a second for 40 s, and one to 10 for 30 s.
+
+Of 85,115 acknowledged wins none was lost or doubled, no budget was passed, and 339 notices that never got a 204 were saved all the same.
+
+The audit also found **215 late bids** of 1.55 M. The five that it lists came from two bidders in the same 4 ms, with no fault under
+way, and took about 105 ms. The generator was on another machine, behind a tunnel. In a second run without faults there were no late
+bids, but 1% of bare UDP round trips on that path took more than the 10 ms allowance. So a stall of that network is the likely
+cause. It is not proven, and the run predates the fix to the accept loop. Later runs put generators beside their bidders.

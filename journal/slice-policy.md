@@ -17,8 +17,8 @@ same random matches to it and to the real books, brokers and wallets, at 600 bid
 | Refill on use | `b3abec2` | Two standing bids, plus a second of recent use, times four when the slice ran dry. The ledger serves wants as they come. |
 | Measured demand | `9eccfd4`, measured at `b7a8d32` | One standing bid, plus a second of demand, *misses included*. Wants are urgent or not. Scarce money is called back. |
 
-The first two ran with the first, straight-line pacer, so their `even` campaigns differ from the reference by plan as
-well as by placement. The rows other than the first use `asap` campaigns or don't depend on the plan.
+The first two ran with the first, straight-line pacer, so the rows that use a mix of campaigns compare the pacer as
+well as the placement.
 
 ![Three policies on six measures](slice-policy.svg)
 

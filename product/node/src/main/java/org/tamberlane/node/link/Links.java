@@ -55,7 +55,9 @@ public final class Links implements AutoCloseable {
     }
 
     private static SslContext finish(SslContextBuilder builder, TlsFiles files) throws SSLException {
-        return builder.protocols("TLSv1.3").trustManager(files.caFile().toFile()).build();
+        return builder.protocols("TLSv1.3")
+                .trustManager(files.caFile().toFile())
+                .build();
     }
 
     /** The thread that calls every listener. State that only it touches needs no lock. */
