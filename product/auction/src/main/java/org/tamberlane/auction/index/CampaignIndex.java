@@ -32,10 +32,15 @@ public final class CampaignIndex<T> {
 
     private final List<Long2ObjectOpenHashMap<long[]>> tables;
     private final List<@Nullable IndexedCampaign<T>> bySlot;
+    private final KeyFilter filter;
     private final int size;
 
     private CampaignIndex(
-            List<Long2ObjectOpenHashMap<long[]>> tables, List<@Nullable IndexedCampaign<T>> bySlot, int size) {
+            List<Long2ObjectOpenHashMap<long[]>> tables,
+            List<@Nullable IndexedCampaign<T>> bySlot,
+            KeyFilter filter,
+            int size) {
+        this.filter = filter;
         this.tables = tables;
         this.bySlot = bySlot;
         this.size = size;
@@ -43,7 +48,10 @@ public final class CampaignIndex<T> {
 
     public static <T> CampaignIndex<T> empty() {
         return new CampaignIndex<>(
-                new ArrayList<>(Collections.nCopies(TABLES, new Long2ObjectOpenHashMap<>(0))), new ArrayList<>(), 0);
+                new ArrayList<>(Collections.nCopies(TABLES, new Long2ObjectOpenHashMap<>(0))),
+                new ArrayList<>(),
+                KeyFilter.EMPTY,
+                0);
     }
 
     public int size() {
@@ -72,8 +80,18 @@ public final class CampaignIndex<T> {
         }
         List<IndexedCampaign<T>> removed = campaignsIn(changedSlots, bySlot);
         List<IndexedCampaign<T>> added = campaignsIn(changedSlots, newBySlot);
-        return new CampaignIndex<>(
-                refile(additionsByKey(removed, added), changedSlots), newBySlot, size - removed.size() + added.size());
+        Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additions = additionsByKey(removed, added);
+        List<Long2ObjectOpenHashMap<long[]>> newTables = refile(additions, changedSlots);
+        LongArrayList newKeys =
+                LongArrayList.toList(additions.keySet().longStream().filter(key -> postings(key).length == 0));
+        KeyFilter newFilter = filter.with(
+                newKeys, newTables.stream().map(Long2ObjectOpenHashMap::keySet).toList());
+        return new CampaignIndex<>(newTables, newBySlot, newFilter, size - removed.size() + added.size());
+    }
+
+    /** False for most keys that have no postings, and cheaper than asking for them. */
+    boolean mayHavePostings(long key) {
+        return filter.mayContain(key);
     }
 
     long[] postings(long key) {
@@ -95,29 +113,26 @@ public final class CampaignIndex<T> {
         return campaigns;
     }
 
-    /** The new postings, if any, for each key whose list changes. */
-    private static <T> Long2ObjectOpenHashMap<LongArrayList> additionsByKey(
+    /** The new campaigns, if any, for each key whose list changes. */
+    private static <T> Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additionsByKey(
             List<IndexedCampaign<T>> removed, List<IndexedCampaign<T>> added) {
-        Long2ObjectOpenHashMap<LongArrayList> additions = new Long2ObjectOpenHashMap<>();
+        Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additions = new Long2ObjectOpenHashMap<>();
         for (IndexedCampaign<T> campaign : removed) {
             for (long key : campaign.anchors) {
-                additions.computeIfAbsent(key, _ -> new LongArrayList());
+                additions.computeIfAbsent(key, _ -> new ArrayList<>());
             }
         }
         added.sort((a, b) -> Long.compare(b.rank, a.rank));
         for (IndexedCampaign<T> campaign : added) {
             for (long key : campaign.anchors) {
-                LongArrayList postings = additions.computeIfAbsent(key, _ -> new LongArrayList(Postings.WORDS));
-                postings.add(campaign.rank);
-                postings.add(campaign.signature);
-                postings.add(campaign.fingerprints);
+                additions.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(campaign);
             }
         }
         return additions;
     }
 
     private List<Long2ObjectOpenHashMap<long[]>> refile(
-            Long2ObjectOpenHashMap<LongArrayList> additionsByKey, BitSet changedSlots) {
+            Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additionsByKey, BitSet changedSlots) {
         List<Long2ObjectOpenHashMap<long[]>> newTables = new ArrayList<>(tables);
         BitSet copied = new BitSet(TABLES);
         additionsByKey.long2ObjectEntrySet().fastForEach(additions -> {

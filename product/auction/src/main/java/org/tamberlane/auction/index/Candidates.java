@@ -4,9 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
@@ -29,7 +28,7 @@ public final class Candidates<T> {
     /** The unread rest of each list: a price no lower than its next candidate's, with the list's number as the slot. */
     private final LongHeapPriorityQueue heads = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
 
-    private final List<long[]> lists = new ArrayList<>();
+    private final ObjectArrayList<long[]> lists = new ObjectArrayList<>();
     private final LongArrayList listKeys = new LongArrayList();
     private final IntArrayList positions = new IntArrayList();
 
@@ -74,23 +73,24 @@ public final class Candidates<T> {
         fingerprints.clear();
         takesCandidates = true;
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
-            open(opportunity.marketplace.deals.get(i).key);
+            addKey(opportunity.marketplace.deals.get(i).key);
         }
         takesCandidates = opportunity.hasOpenAuction();
         Place place = context.place();
-        open(context.properties);
-        open(context.segments);
+        addKeys(context.properties);
+        addKeys(context.segments);
         for (int p = 0; p < context.properties.size(); p++) {
             for (int s = 0; s < context.segments.size(); s++) {
-                open(IndexedCampaign.pair(context.properties.get(p), context.segments.get(s)));
+                addKey(IndexedCampaign.pair(context.properties.get(p), context.segments.get(s)));
             }
         }
-        open(place.city);
-        open(place.regions);
-        open(context.categories);
-        open(place.country);
-        open(context.operatingSystem);
-        open(IndexedCampaign.EVERYTHING);
+        addKey(place.city);
+        addKeys(place.regions);
+        addKeys(context.categories);
+        addKey(place.country);
+        addKey(context.operatingSystem);
+        addKey(IndexedCampaign.EVERYTHING);
+        fetchLists();
     }
 
     public @Nullable IndexedCampaign<T> next() {
@@ -133,15 +133,15 @@ public final class Candidates<T> {
     }
 
     private boolean advanceSample() {
-        sampledAt += sampleStride * Postings.WORDS;
-        if (sampledList >= 0 && sampledAt < lists.get(sampledList).length) {
+        sampledAt += sampleStride;
+        if (sampledList >= 0 && sampledAt < Postings.size(lists.get(sampledList))) {
             return true;
         }
         if (++sampledList == lists.size()) {
             return false;
         }
-        sampleStride = Math.ceilDiv(lists.get(sampledList).length / Postings.WORDS, SAMPLED_PER_LIST);
-        sampledAt = random.nextInt(sampleStride) * Postings.WORDS;
+        sampleStride = Math.ceilDiv(Postings.size(lists.get(sampledList)), SAMPLED_PER_LIST);
+        sampledAt = random.nextInt(sampleStride);
         return true;
     }
 
@@ -155,26 +155,47 @@ public final class Candidates<T> {
     }
 
     private boolean mayMatch(long[] list, int at) {
-        return fingerprints.anyMarked(list[at + Postings.FINGERPRINTS])
-                && Signature.overlap(list[at + Postings.SIGNATURE], signature);
+        return fingerprints.anyMarked(Postings.fingerprints(list, at))
+                && Signature.overlap(Postings.signature(list, at), signature);
     }
 
-    private void open(KeySet keys) {
+    private void addKeys(KeySet keys) {
         keys.removeRepeatsIfLong();
         for (int i = 0; i < keys.size(); i++) {
-            open(keys.get(i));
+            addKey(keys.get(i));
         }
     }
 
-    private void open(long key) {
+    private void addKey(long key) {
         fingerprints.mark(key);
-        long[] list = takesCandidates && key != Kind.NO_KEY ? index.postings(key) : Postings.NONE;
-        if (list.length > 0 && list[0] >= lowestRank) {
-            heads.enqueue(Postings.price(list[0]) | lists.size());
-            lists.add(list);
+        if (takesCandidates && key != Kind.NO_KEY) {
             listKeys.add(key);
-            positions.add(0);
         }
+    }
+
+    /** Each step is taken for all keys before the next, so that the processor can wait for their memory at once. */
+    private void fetchLists() {
+        long[] keys = listKeys.elements();
+        int likely = 0;
+        for (int i = 0; i < listKeys.size(); i++) {
+            keys[likely] = keys[i];
+            likely += index.mayHavePostings(keys[i]) ? 1 : 0;
+        }
+        listKeys.size(likely);
+        for (int i = 0; i < likely; i++) {
+            lists.add(index.postings(keys[i]));
+        }
+        int kept = 0;
+        for (int i = 0; i < likely; i++) {
+            long[] list = lists.get(i);
+            if (list.length > 0 && list[0] >= lowestRank) {
+                heads.enqueue(Postings.price(list[0]) | kept);
+                positions.add(0);
+                keys[kept] = keys[i];
+                lists.set(kept++, list);
+            }
+        }
+        lists.size(kept);
     }
 
     private boolean gatherNextPrice() {
@@ -195,7 +216,8 @@ public final class Candidates<T> {
     /** Takes a list's candidates at this price, and queues the list again at its next one. */
     private void gather(int listNumber, long price) {
         long[] list = lists.get(listNumber);
-        for (int at = positions.getInt(listNumber); at < list.length && list[at] >= lowestRank; at += Postings.WORDS) {
+        int size = Postings.size(list);
+        for (int at = positions.getInt(listNumber); at < size && list[at] >= lowestRank; at++) {
             long rank = list[at];
             if (isFunded(fundedSlots, Postings.slot(rank)) && mayMatch(list, at)) {
                 if (Postings.price(rank) != price) {

@@ -1,20 +1,17 @@
 package org.tamberlane.auction.index;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.tamberlane.campaign.Money;
 
 /**
  * The layout of a posting list: the campaigns filed under one key, dearest first, in a {@code long[]} of three words
  * each. They are a <em>rank</em>, with the price in its high bits and the slot in its low ones, the {@link Signature} and
- * the {@link Fingerprints}.
+ * the {@link Fingerprints}. All the ranks come first, because a scan passes most entries on their rank alone.
  */
 final class Postings {
     static final long[] NONE = {};
-    static final int WORDS = 3;
-    static final int SIGNATURE = 1;
-    static final int FINGERPRINTS = 2;
+    private static final int WORDS = 3;
     static final int MAX_SLOT = (1 << 24) - 1;
 
     private static final int SLOT_BITS = 24;
@@ -47,24 +44,47 @@ final class Postings {
         return rank & ~(long) MAX_SLOT;
     }
 
-    /** A list without the replaced slots and with the additions, which are a posting list themselves. */
-    static long[] merge(long[] old, BitSet replacedSlots, LongArrayList additions) {
-        long[] added = additions.elements();
-        long[] merged = new long[old.length + additions.size()];
-        int length = 0;
-        int nextAdded = 0;
-        for (int i = 0; i < old.length; i += WORDS) {
-            if (replacedSlots.get(slot(old[i]))) {
-                continue;
-            }
-            for (; nextAdded < additions.size() && added[nextAdded] > old[i]; nextAdded += WORDS, length += WORDS) {
-                System.arraycopy(added, nextAdded, merged, length, WORDS);
-            }
-            System.arraycopy(old, i, merged, length, WORDS);
-            length += WORDS;
+    /** The number of entries. Entry {@code i}'s rank is {@code list[i]}. */
+    static int size(long[] list) {
+        return list.length / WORDS;
+    }
+
+    static long signature(long[] list, int entry) {
+        return list[size(list) + 2 * entry];
+    }
+
+    static long fingerprints(long[] list, int entry) {
+        return list[size(list) + 2 * entry + 1];
+    }
+
+    /** A list without the replaced slots and with the additions, which must be dearest first. */
+    static long[] merge(long[] old, BitSet replacedSlots, List<? extends IndexedCampaign<?>> additions) {
+        int size = additions.size();
+        for (int i = 0; i < size(old); i++) {
+            size += replacedSlots.get(slot(old[i])) ? 0 : 1;
         }
-        System.arraycopy(added, nextAdded, merged, length, additions.size() - nextAdded);
-        length += additions.size() - nextAdded;
-        return length == merged.length ? merged : Arrays.copyOf(merged, length);
+        long[] merged = new long[WORDS * size];
+        int nextOld = 0;
+        int nextAdded = 0;
+        for (int entry = 0; entry < size; entry++) {
+            while (nextOld < size(old) && replacedSlots.get(slot(old[nextOld]))) {
+                nextOld++;
+            }
+            if (nextAdded < additions.size()
+                    && (nextOld == size(old) || additions.get(nextAdded).rank > old[nextOld])) {
+                IndexedCampaign<?> added = additions.get(nextAdded++);
+                set(merged, entry, added.rank, added.signature, added.fingerprints);
+            } else {
+                set(merged, entry, old[nextOld], signature(old, nextOld), fingerprints(old, nextOld));
+                nextOld++;
+            }
+        }
+        return merged;
+    }
+
+    private static void set(long[] list, int entry, long rank, long signature, long fingerprints) {
+        list[entry] = rank;
+        list[size(list) + 2 * entry] = signature;
+        list[size(list) + 2 * entry + 1] = fingerprints;
     }
 }

@@ -10,21 +10,23 @@ final class FieldTable {
     private static final int SIZE = 1 << INDEX_BITS;
     private static final int MAX_NAME_BYTES = 15;
 
-    // An open-addressed table. A name is two words: its first eight bytes, then the rest under its length.
-    private static final @Nullable Field[] FIELDS = new Field[SIZE];
-    private static final long[] NAMES = new long[2 * SIZE];
+    private static final Field[] FIELDS = Field.values();
+    /** An open-addressed table of ordinals plus one. Bytes keep it to a few lines of the processor's cache. */
+    private static final byte[] TABLE = new byte[SIZE];
+    /** Two words for each ordinal: the name's first eight bytes, then the rest under its length. */
+    private static final long[] NAMES = new long[2 * FIELDS.length];
 
     static {
-        for (Field field : Field.values()) {
-            byte[] name = field.jsonName().getBytes(UTF_8);
+        for (int ordinal = 0; ordinal < FIELDS.length; ordinal++) {
+            byte[] name = FIELDS[ordinal].jsonName().getBytes(UTF_8);
             long head = head(name, 0, name.length);
             int index = home(head);
-            while (FIELDS[index] != null) {
+            while (TABLE[index] != 0) {
                 index = (index + 1) % SIZE;
             }
-            FIELDS[index] = field;
-            NAMES[2 * index] = head;
-            NAMES[2 * index + 1] = tail(name, 0, name.length);
+            TABLE[index] = (byte) (ordinal + 1);
+            NAMES[2 * ordinal] = head;
+            NAMES[2 * ordinal + 1] = tail(name, 0, name.length);
         }
     }
 
@@ -35,9 +37,10 @@ final class FieldTable {
             return null;
         }
         long head = head(bytes, offset, length);
-        for (int index = home(head); NAMES[2 * index] != 0; index = (index + 1) & (SIZE - 1)) {
-            if (NAMES[2 * index] == head && NAMES[2 * index + 1] == tail(bytes, offset, length)) {
-                return FIELDS[index];
+        for (int index = home(head); TABLE[index] != 0; index = (index + 1) & (SIZE - 1)) {
+            int ordinal = Byte.toUnsignedInt(TABLE[index]) - 1;
+            if (NAMES[2 * ordinal] == head && NAMES[2 * ordinal + 1] == tail(bytes, offset, length)) {
+                return FIELDS[ordinal];
             }
         }
         return null;

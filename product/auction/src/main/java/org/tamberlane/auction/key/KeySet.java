@@ -8,9 +8,10 @@ import java.util.Collection;
  * {@code long[]}. Short sets are scanned, and long ones are sorted when first searched.
  */
 public final class KeySet {
-    private static final long[] NONE = {};
+    static final long[] NONE = {};
     private static final int MAX_SCANNED = 32;
     private static final int MAX_KEPT = 1024;
+    private static final CommonArrays<long[]> COMMON = new CommonArrays<>(Arrays::hashCode);
 
     private long[] keys = NONE;
     private int size;
@@ -113,10 +114,10 @@ public final class KeySet {
         }
     }
 
-    /** The distinct keys. All empty results are one array. */
+    /** The distinct keys. The result may be shared, and must not be changed. */
     public long[] toSortedArray() {
         removeRepeats();
-        return size == 0 ? NONE : Arrays.copyOf(keys, size);
+        return size == 0 ? NONE : COMMON.share(Arrays.copyOf(keys, size));
     }
 
     private void removeRepeats() {

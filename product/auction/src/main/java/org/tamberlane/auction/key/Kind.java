@@ -55,6 +55,9 @@ public enum Kind {
      * since dropping it could turn a list into no restriction at all.
      */
     public long[] keys(Collection<String> values) {
+        if (values.isEmpty()) {
+            return KeySet.NONE;
+        }
         KeySet keys = new KeySet();
         for (String value : values) {
             long key = key(value);

@@ -13,6 +13,8 @@ public final class AdText {
     /** Markup may hold this where the billing URL belongs, as in a VAST {@code Impression} element. */
     private static final Pattern AT_MACRO = Pattern.compile("${TAMBERLANE_BILLING_URL}", Pattern.LITERAL);
 
+    private static final ThreadLocal<JsonOutput> SCRATCH = ThreadLocal.withInitial(JsonOutput::new);
+
     public final String creativeId;
 
     /** The fixed fields, each after a comma, ending inside the string of {@code adm}. */
@@ -25,7 +27,8 @@ public final class AdText {
 
     public AdText(String campaignId, Creative creative) {
         creativeId = creative.id();
-        JsonOutput out = new JsonOutput();
+        JsonOutput out = SCRATCH.get();
+        out.clear();
         writeDeclarations(campaignId, creative, out);
         String markup = switch (creative.format()) {
             case Creative.Banner banner -> {

@@ -1,7 +1,9 @@
 package org.tamberlane.auction.rules;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.tamberlane.auction.key.CommonArrays;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BannerSlot;
@@ -19,13 +21,15 @@ final class BannerAd extends Ad {
     private static final long[] USUAL_MIMES = Kind.MIME.keys(
             List.of("text/html", "image/jpeg", "image/png", "image/gif", "text/javascript", "application/javascript"));
 
+    private static final CommonArrays<Creative.Size[]> COMMON_SIZES = new CommonArrays<>(Arrays::hashCode);
+
     private final Creative.Size[] sizes;
     private final long[] mimes;
     private final long[] types;
 
     BannerAd(Creative creative, Creative.Banner banner) {
         super(creative);
-        sizes = banner.sizes().toArray(Creative.Size[]::new);
+        sizes = COMMON_SIZES.share(banner.sizes().toArray(Creative.Size[]::new));
         mimes = Kind.MIME.keys(banner.mimes());
         types = KeySet.codes(banner.bannerType() != 0 ? List.of(banner.bannerType()) : typesSeenIn(banner.markup()));
     }
