@@ -3,6 +3,7 @@ package org.tamberlane.http;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -13,7 +14,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import org.tamberlane.http.arrival.PollClock;
 
 /** Netty's epoll transport on Linux, and NIO elsewhere. */
 final class Transport {
@@ -22,12 +22,12 @@ final class Transport {
 
     private Transport() {}
 
-    /** Starts an event loop that keeps {@code clock} no more than {@code tick} behind while it is idle. */
+    /** Starts an event loop that polls at least every {@code tick} while it is idle. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    static EventLoop startLoop(String name, PollClock clock, Duration tick) {
+    static EventLoop startLoop(String name, SelectStrategy polls, Duration tick) {
         IoHandlerFactory io = Epoll.isAvailable()
-                ? EpollIoHandler.newFactory(MAX_EVENTS, () -> clock)
-                : NioIoHandler.newFactory(SelectorProvider.provider(), () -> clock);
+                ? EpollIoHandler.newFactory(MAX_EVENTS, () -> polls)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), () -> polls);
         EventLoop loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), io).next();
         loop.scheduleWithFixedDelay(() -> {}, 0, tick.toNanos(), TimeUnit.NANOSECONDS);
         return loop;

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.arrival.Gathering;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.framing.BufferBudget;
 import org.tamberlane.http.framing.JsonResponseEncoder;
@@ -35,8 +37,11 @@ final class Worker {
 
     private static final Duration LONGEST_SWEEP_GAP = Duration.ofSeconds(1);
 
+    private final AtomicInteger connectionCount = new AtomicInteger();
+
     final PollClock clock = new PollClock(System::nanoTime);
-    final EventLoop loop = Transport.startLoop("http", clock, TICK);
+    final EventLoop loop = Transport.startLoop(
+            "http", new Gathering(clock, connectionCount::get, System::nanoTime, LockSupport::parkNanos), TICK);
     final byte[] input = new byte[READ_BYTES];
     final JsonResponseEncoder encoder = new JsonResponseEncoder();
     final RequestHandler handler;
@@ -46,7 +51,6 @@ final class Worker {
     private final @Nullable DeadlineRing ring;
     private final RecvByteBufAllocator readBuffers = new ReadBuffers();
     private final Set<Connection> connections = new HashSet<>();
-    private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile boolean draining;
 
     Worker(ListenerSettings settings, Function<EventLoop, RequestHandler> handlers) {

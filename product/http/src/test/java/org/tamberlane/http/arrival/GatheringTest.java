@@ -1,0 +1,60 @@
+package org.tamberlane.http.arrival;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.http.arrival.Gathering.RETRY_NANOS;
+import static org.tamberlane.http.arrival.Gathering.TURN_NANOS;
+
+import org.junit.jupiter.api.Test;
+
+class GatheringTest {
+    private static final int CONNECTIONS = 100;
+
+    private long now;
+    private final PollClock polls = new PollClock(() -> now);
+    private final Gathering gathering = new Gathering(polls, () -> CONNECTIONS, () -> now, nanos -> now += nanos);
+
+    @Test
+    void aBusyLoopNapsOutTheRestOfEachTurnEvenThroughALull() throws Exception {
+        for (int ready : new int[] {10, 10, 0, 1, 10}) {
+            assertThat(napAfter(300, ready)).isEqualTo(TURN_NANOS - 300);
+        }
+    }
+
+    @Test
+    void aLoopThatIsBehindDoesNotNap() throws Exception {
+        napAfter(300, 10);
+        assertThat(napAfter(TURN_NANOS, 10)).isZero();
+    }
+
+    @Test
+    void aLoneClientWaitsOnlyForAnOccasionalTry() throws Exception {
+        napAfter(300, 1);
+        assertThat(napAfter(300, 1)).isZero();
+        now += RETRY_NANOS;
+        napAfter(0, 1);
+        assertThat(napAfter(300, 1)).isPositive();
+        assertThat(napAfter(300, 1)).isZero();
+    }
+
+    @Test
+    void clientsThatRunShortOfConnectionsAreNotKeptWaiting() throws Exception {
+        napAfter(300, CONNECTIONS / 2 + 1);
+        assertThat(napAfter(300, 10)).isZero();
+    }
+
+    @Test
+    void theNapCountsTowardsARequestsAge() throws Exception {
+        napAfter(300, 10);
+        long beforeNap = now;
+        napAfter(300, 10);
+        assertThat(polls.emptyAtNanos()).isEqualTo(beforeNap);
+    }
+
+    /** Works, then starts a turn that finds this many sockets ready, and returns how long it napped first. */
+    private long napAfter(long workNanos, int ready) throws Exception {
+        now += workNanos;
+        long before = now;
+        gathering.calculateStrategy(() -> ready, false);
+        return now - before;
+    }
+}
