@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  * that its clients may be running out of connections.
  */
 public final class Gathering implements SelectStrategy {
-    static final long TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("tamberlane.gather", 1000));
+    static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int SOCKETS_WORTH_A_NAP = 2;
     /** Carries the naps through the lulls of random arrivals. */
