@@ -10,8 +10,7 @@ final class SharedMachine {
         int processors = Runtime.getRuntime().availableProcessors();
         boolean bidder = role.equals("bidder");
         if (processors > FEW_PROCESSORS) {
-            return "-Xms64m -XX:ActiveProcessorCount=" + FEW_PROCESSORS
-                    + (bidder ? " -Xmx4g -XX:SoftMaxHeapSize=768m" : "");
+            return "-Xms64m -XX:ActiveProcessorCount=" + FEW_PROCESSORS + (bidder ? " -Xmx4g" : "");
         }
         // The optimising compiler, running in every node at once, would leave no processor for the work.
         return "-Xms32m -XX:TieredStopAtLevel=1 "

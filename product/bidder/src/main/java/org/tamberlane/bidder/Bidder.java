@@ -1,6 +1,7 @@
 package org.tamberlane.bidder;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,8 +39,8 @@ final class Bidder implements Service {
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
     private static final int REHEARSED_REQUESTS = 30_000;
-    /** After this, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
-    private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(3);
+    /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
+    private static final Duration REHEARSAL_LIMIT = Duration.ofMillis(4_300);
 
     private final Catalog catalog;
     private final Uplink uplink;
@@ -97,7 +98,10 @@ final class Bidder implements Service {
     }
 
     private void rehearse(boolean kernelGuard) {
-        long limitNanos = System.nanoTime() + REHEARSAL_LIMIT.toNanos();
+        long limitNanos = System.nanoTime()
+                + REHEARSAL_LIMIT
+                        .minusMillis(ManagementFactory.getRuntimeMXBean().getUptime())
+                        .toNanos();
         try {
             Rehearsal.run(REHEARSED_REQUESTS, () -> System.nanoTime() - limitNanos > 0 && isLoaded(), kernelGuard);
         } catch (IOException e) {
