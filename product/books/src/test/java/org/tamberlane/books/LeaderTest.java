@@ -103,7 +103,17 @@ class LeaderTest {
 
         pollFor(1_000, true);
 
-        assertThat(sent).hasSizeLessThan(10).last().isEqualTo(new Receipts(0, 2, List.of(Receipt.SAVED)));
+        assertThat(sent).hasSizeLessThan(10).first().isEqualTo(new Receipts(0, 2, List.of(Receipt.SAVED)));
+    }
+
+    @Test
+    void renewalsPassNoticesThatTheLogHasNoRoomFor() {
+        Story.Holder broker = story.holder().want(1);
+        leader.receive("broker", new Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, broker.bid(), 1, 0))));
+        leader.receive("broker", new Message.Renewal(0, broker.lease, 2, 1, 0, false, List.of()));
+
+        assertThat(leader.poll(now, 0)).singleElement().isInstanceOf(Command.Renew.class);
+        assertThat(leader.poll(now + 20 * MILLI, 1)).last().isInstanceOf(Command.Settle.class);
     }
 
     @Test

@@ -54,6 +54,13 @@ class SettlementTest {
     }
 
     @Test
+    void aLeaseShowsWhatItsAccountsHold() {
+        story.win(broker.bid(), 0.25);
+
+        assertThat(story.books.reports().leases().getFirst().heldNanos()).isEqualTo(9 * DOLLAR);
+    }
+
+    @Test
     void aBidWithoutANoticeLapsesOnlyAfterItsWindowAndGrace() {
         broker.bid();
         broker.renew();

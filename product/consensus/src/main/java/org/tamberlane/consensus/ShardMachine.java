@@ -36,8 +36,8 @@ import org.tamberlane.consensus.storage.SnapshotFiles;
  * another. An entry starts with the term that it was made for, and is void in any other.
  */
 final class ShardMachine<R> extends BaseStateMachine {
-    /** What Ratis adds to each entry, roughly; counted so that an idle log is trimmed too. */
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    /** An entry costs about as much to replay as this many bytes in it do. So an idle log is trimmed too. */
+    private static final int ENTRY_OVERHEAD_BYTES = 4096;
 
     private final ReplicatedState<R> state;
     private final ShardFolder folder;

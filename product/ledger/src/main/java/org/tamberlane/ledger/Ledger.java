@@ -37,6 +37,7 @@ public final class Ledger implements Service {
     private final AdminApi admin;
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<WallClock> clocks = new ArrayList<>();
+    private final List<Homecoming> homecomings = new ArrayList<>();
     private final List<Succession> successions = new ArrayList<>();
 
     Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
@@ -64,6 +65,7 @@ public final class Ledger implements Service {
             var succession = new Succession(node, replica, state.shard());
             successions.add(succession);
             peers.onDisconnect(succession::onDisconnect);
+            homecomings.add(new Homecoming(node, shard));
             clocks.add(new WallClock(self.name(), shard));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
@@ -82,12 +84,14 @@ public final class Ledger implements Service {
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */
     @Override
     public void drain() throws IOException {
+        homecomings.forEach(Homecoming::close);
         successions.forEach(Succession::handOver);
         close();
     }
 
     void close() throws IOException {
         admin.stop();
+        homecomings.forEach(Homecoming::close);
         clocks.forEach(WallClock::close);
         successions.forEach(Succession::close);
         for (HostedShard shard : shards) {

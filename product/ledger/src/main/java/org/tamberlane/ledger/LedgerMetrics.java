@@ -6,10 +6,11 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.ledger.shard.HostedShard;
 
-/** A ledger node's metrics. The only label is the shard. */
+/** A ledger node's metrics. No label grows with campaigns or traffic. */
 final class LedgerMetrics {
     private static final String PREFIX = "tamberlane_ledger_";
 
@@ -64,10 +65,25 @@ final class LedgerMetrics {
                 shard -> shard.books().winLog().endOffset()
                         - shard.books().winLog().segments().firstOffset());
         GaugeWithCallback.builder()
+                .name(PREFIX + "held_dollars")
+                .help("Money in brokers' leases and in bids that await an outcome, by the brokers' region.")
+                .labelNames("shard", "region", "lease")
+                .callback(gauge -> shards.forEach(shard -> reportHeld(shard, gauge)))
+                .register(registry);
+        GaugeWithCallback.builder()
                 .name(PREFIX + "reachable_peers")
                 .help("How many other ledger nodes answer this one.")
                 .callback(gauge -> gauge.call(replica.reachablePeers().size()))
                 .register(registry);
+    }
+
+    private static void reportHeld(HostedShard shard, GaugeWithCallback.Callback gauge) {
+        String number = String.valueOf(shard.books().shard());
+        shard.books().withBooks(books -> books.reports().leases()).stream()
+                .collect(Collectors.groupingBy(
+                        lease -> List.of(number, lease.region(), lease.expired() ? "ended" : "live"),
+                        Collectors.summingDouble(lease -> (double) lease.heldNanos() / 1e9)))
+                .forEach((labels, dollars) -> gauge.call(dollars, labels.toArray(String[]::new)));
     }
 
     private void gauge(List<HostedShard> shards, String name, String help, ToDoubleFunction<HostedShard> value) {

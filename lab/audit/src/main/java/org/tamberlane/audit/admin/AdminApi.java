@@ -1,20 +1,27 @@
 package org.tamberlane.audit.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.campaigns.AdminClient;
 
 /** The admin calls that an audit makes. */
 public record AdminApi(AdminClient client) implements Ledger {
+    private static final int WINS_PER_BATCH = 2_000;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration BULK_TIMEOUT = Duration.ofMinutes(1);
 
@@ -51,7 +58,26 @@ public record AdminApi(AdminClient client) implements Ledger {
 
     @Override
     public void forEachWin(Consumer<WinLine> reader) throws IOException {
-        forEachLine("/v1/wins", line -> reader.accept(WinLine.from(line)));
+        try (var text = new BufferedReader(new InputStreamReader(client.get("/v1/wins"), UTF_8))) {
+            text.lines()
+                    .gather(Gatherers.windowFixed(WINS_PER_BATCH))
+                    .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), AdminApi::parseWins))
+                    .forEachOrdered(wins -> wins.forEach(reader));
+        } catch (UncheckedIOException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    private static List<WinLine> parseWins(List<String> lines) {
+        try {
+            List<WinLine> wins = new ArrayList<>(lines.size());
+            for (String line : lines) {
+                wins.add(WinLine.from(Json.MAPPER.readTree(line)));
+            }
+            return wins;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private void forEachLine(String path, Consumer<JsonNode> reader) throws IOException {

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.tamberlane.audit.admin.CampaignDay;
 import org.tamberlane.audit.admin.Dollars;
 import org.tamberlane.audit.admin.Spend;
@@ -44,7 +46,7 @@ final class WinCheck {
     private final Summary summary;
     private final WriteOffCheck writeOffs;
     private final Instant start;
-    private final List<String> runIds;
+    private final NavigableSet<String> runIds;
     private final Map<String, ListedWin> listedByBidId = new HashMap<>();
     private final Set<String> listedAndLogged = new HashSet<>();
     private final Map<CampaignDay, WinDigest> unlistedInLog = new HashMap<>();
@@ -57,7 +59,7 @@ final class WinCheck {
         this.summary = summary;
         this.writeOffs = writeOffs;
         start = Instant.EPOCH.plusNanos(summary.start());
-        runIds = summary.runs().stream().map(Run::id).toList();
+        runIds = new TreeSet<>(summary.runs().stream().map(Run::id).toList());
         for (ListedWin win : summary.listedWins()) {
             if (listedByBidId.put(win.settlement().bidId(), win) != null) {
                 offences.add(() -> "two bids have the id " + win.settlement().bidId());
@@ -74,7 +76,7 @@ final class WinCheck {
         if (listed != null) {
             charged += line.charged();
             compare(listed, line);
-        } else if (runIds.stream().anyMatch(line.requestId()::startsWith)) {
+        } else if (isOfTheseRuns(line)) {
             charged += line.charged();
             unlistedInLog.merge(
                     line.campaignDay(), WinDigest.of(line.bidId(), line.cost(), line.charged()), WinDigest::plus);
@@ -150,6 +152,12 @@ final class WinCheck {
                                                 ? ""
                                                 : "; " + stillSpooled
                                                         + " met a full disk or a node that is still lost")));
+    }
+
+    /** A run's id starts each of its request ids, and never another run's id. */
+    private boolean isOfTheseRuns(WinLine line) {
+        String nearest = runIds.floor(line.requestId());
+        return nearest != null && line.requestId().startsWith(nearest);
     }
 
     private void compare(ListedWin listed, WinLine line) {

@@ -94,7 +94,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--notice-pipeline",
             paramLabel = "N",
-            description = "Win notices on a connection at a time. Default: ${DEFAULT-VALUE}")
+            description = "Notices on a connection at a time. Default: ${DEFAULT-VALUE}")
     private int noticePipeline = 1;
 
     @Option(

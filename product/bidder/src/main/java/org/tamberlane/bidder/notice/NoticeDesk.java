@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
@@ -72,7 +73,8 @@ public final class NoticeDesk implements AutoCloseable {
 
     public void tick(String broker, long nowNanos) {
         for (List<Entry> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-            start(batch, nowNanos);
+            // Apart, so that a broker or the ledger can shed the losses and keep the wins.
+            batch.stream().collect(Collectors.groupingBy(Entry::isWin)).values().forEach(kind -> start(kind, nowNanos));
         }
         Attempt oldest;
         while ((oldest = attempts.peek()) != null

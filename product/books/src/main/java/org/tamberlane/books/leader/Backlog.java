@@ -10,7 +10,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Notice;
 
 /**
  * The brokers' messages that wait for a log entry. It is bounded, and drops what does not fit, losses first: senders
@@ -21,12 +20,14 @@ final class Backlog {
     private static final int MOST_NOTICES = 200_000;
     private static final int MOST_NOTICES_BEFORE_SHEDDING_LOSSES = 50_000;
 
-    /** An entry is full at about this many reports, and as many notices. */
-    private static final int ITEMS_PER_ENTRY = 10_000;
+    private static final int ROOM_KEPT_FOR_WINS = 15_000;
+    private static final int NOTICES_PER_ENTRY = 15_000;
+    private static final int REPORTS_PER_ENTRY = 10_000;
 
     private final List<Command.OpenLease> opens = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
-    private final Deque<Command.Settle> batches = new ArrayDeque<>();
+    private final Deque<Command.Settle> wins = new ArrayDeque<>();
+    private final Deque<Command.Settle> losses = new ArrayDeque<>();
     private int notices;
 
     void add(String peer, Open open) {
@@ -44,31 +45,39 @@ final class Backlog {
     }
 
     void add(String peer, Notices batch) {
-        boolean onlyLosses = batch.notices().stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
+        boolean onlyLosses = batch.hasOnlyLosses();
         if (notices < (onlyLosses ? MOST_NOTICES_BEFORE_SHEDDING_LOSSES : MOST_NOTICES)) {
-            batches.add(new Command.Settle(peer, batch));
+            (onlyLosses ? losses : wins).add(new Command.Settle(peer, batch));
             notices += batch.notices().size();
         }
     }
 
     boolean isEmpty() {
-        return opens.isEmpty() && renewalByLease.isEmpty() && batches.isEmpty();
+        return opens.isEmpty() && renewalByLease.isEmpty() && wins.isEmpty() && losses.isEmpty();
     }
 
     /** Moves one entry's worth to a list. Notices come first, so that the money they free can be granted. */
-    void drainTo(List<Command> entry, UnaryOperator<Command.Renew> addGrants) {
+    void drainTo(List<Command> entry, int noticeRoom, UnaryOperator<Command.Renew> addGrants) {
         entry.addAll(opens);
         opens.clear();
-        for (int taken = 0; taken < ITEMS_PER_ENTRY && !batches.isEmpty(); ) {
-            Command.Settle batch = batches.remove();
-            entry.add(batch);
-            taken += batch.notices().notices().size();
-            notices -= batch.notices().notices().size();
-        }
-        for (int taken = 0; taken < ITEMS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
+        int room = Math.min(noticeRoom, NOTICES_PER_ENTRY);
+        room -= take(wins, room, entry);
+        take(losses, Math.min(room, noticeRoom - ROOM_KEPT_FOR_WINS), entry);
+        for (int taken = 0; taken < REPORTS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
             Command.Renew renew = addGrants.apply(renewalByLease.removeFirst());
             entry.add(renew);
             taken += renew.renewal().reports().size();
         }
+    }
+
+    private int take(Deque<Command.Settle> batches, int room, List<Command> entry) {
+        int taken = 0;
+        while (taken < room && !batches.isEmpty()) {
+            Command.Settle batch = batches.remove();
+            entry.add(batch);
+            taken += batch.notices().notices().size();
+        }
+        notices -= taken;
+        return taken;
     }
 }

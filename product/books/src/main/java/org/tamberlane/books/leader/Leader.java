@@ -68,6 +68,11 @@ public final class Leader {
      * entries are uncommitted.
      */
     public List<Command> poll(long nowNanos) {
+        return poll(nowNanos, Integer.MAX_VALUE);
+    }
+
+    /** The same, but it stops adding batches of notices once it has this many notices. Renewals never wait for them. */
+    public List<Command> poll(long nowNanos, int noticeRoom) {
         if (nowNanos - lastEntryNanos < BATCH_NANOS) {
             return List.of();
         }
@@ -86,7 +91,7 @@ public final class Leader {
             offerNewerZones(entry);
         }
         entry.addAll(pacer.review(state));
-        backlog.drainTo(entry, this::withGrants);
+        backlog.drainTo(entry, noticeRoom, this::withGrants);
         if (!entry.isEmpty()) {
             lastEntryNanos = nowNanos;
         }

@@ -136,7 +136,8 @@ public final class DemandPacer implements Pacer {
         if (scarce != book.listing().scarce()) {
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
         }
-        return scarce || urgent + standing > 0;
+        // A spent budget gains nothing from frequent turns, and the sweep brings it back.
+        return scarce || (urgent + standing > 0 && free >= bid);
     }
 
     /**

@@ -6,4 +6,5 @@ package org.tamberlane.books.report;
  * @param expired whether it has ended, and only awaits the outcome of its last bids
  * @param silentMillis ledger time since its last renewal
  */
-public record LeaseInfo(long id, String holder, String region, boolean expired, long silentMillis, int accounts) {}
+public record LeaseInfo(
+        long id, String holder, String region, boolean expired, long silentMillis, int accounts, long heldNanos) {}

@@ -85,7 +85,8 @@ public final class Reports {
                         lease.region(),
                         lease.hasEnded(),
                         now - lease.renewedMillis(),
-                        lease.accounts().size()))
+                        lease.accounts().size(),
+                        lease.heldNanos()))
                 .toList();
     }
 

@@ -16,6 +16,9 @@ public final class BrokerLease {
     private final String region;
     private final Set<LedgerAccount> wanting = new LinkedHashSet<>();
 
+    /** Kept by its accounts. */
+    long heldNanos;
+
     BrokerLease(Lease<LedgerAccount> lease, String holder, String region) {
         this.lease = lease;
         this.holder = holder;
@@ -32,6 +35,11 @@ public final class BrokerLease {
 
     public String region() {
         return region;
+    }
+
+    /** The sum over its accounts. It is only for display, as a sum over all campaigns may overflow. */
+    public long heldNanos() {
+        return heldNanos;
     }
 
     public boolean hasEnded() {

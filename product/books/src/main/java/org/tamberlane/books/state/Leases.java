@@ -127,6 +127,7 @@ final class Leases implements Grantor<LedgerAccount> {
     void load(LedgerAccount account) {
         account.lease().lease.restore(account);
         account.lease().noteWant(account);
+        account.lease().heldNanos += account.heldNanos();
         periods.load(account);
     }
 

@@ -104,6 +104,7 @@ public final class LedgerAccount extends Account {
         // Below zero only if a holder bid more than it reported, which must not stop the ledger.
         long held = Math.max(0, grantedNanos - returnedNanos - resolvedNanos - lapsedNanos);
         book.move(day, chargedNanos, held - heldNanos);
+        lease.heldNanos += held - heldNanos;
         heldNanos = held;
         lease.noteWant(this);
         deleteIfSettled();

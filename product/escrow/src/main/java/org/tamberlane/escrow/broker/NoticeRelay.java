@@ -1,8 +1,10 @@
 package org.tamberlane.escrow.broker;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message.Notices;
@@ -28,6 +30,7 @@ final class NoticeRelay {
     private final Outbox toLedger;
     private final Outbox toBidders;
     private final SequencedMap<Long, Merged> unansweredByBatch = new LinkedHashMap<>();
+    private final Map<Boolean, Merged> unsentByOnlyLosses = new HashMap<>();
     private long nextBatch;
     private long firstUnsent;
     private int notices;
@@ -42,14 +45,15 @@ final class NoticeRelay {
     }
 
     void add(String bidder, Notices batch, long nowNanos) {
-        boolean onlyLosses = batch.notices().stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
-        if (notices >= (onlyLosses ? MOST_NOTICES / 4 : MOST_NOTICES)) {
+        boolean onlyLosses = batch.hasOnlyLosses();
+        if (notices >= (onlyLosses ? MOST_NOTICES / 10 : MOST_NOTICES)) {
             return;
         }
-        Merged merged = firstUnsent == nextBatch ? null : unansweredByBatch.get(nextBatch - 1);
+        Merged merged = unsentByOnlyLosses.get(onlyLosses);
         if (merged == null || merged.notices.size() >= BATCH_NOTICES) {
             merged = new Merged(nowNanos, new ArrayList<>(), new ArrayList<>());
             unansweredByBatch.put(nextBatch++, merged);
+            unsentByOnlyLosses.put(onlyLosses, merged);
         }
         merged.parts.add(new Part(bidder, batch.batch(), batch.notices().size()));
         merged.notices.addAll(batch.notices());
@@ -57,6 +61,7 @@ final class NoticeRelay {
     }
 
     void flush(String leader) {
+        unsentByOnlyLosses.clear();
         for (; firstUnsent != nextBatch; firstUnsent++) {
             Merged merged = unansweredByBatch.get(firstUnsent);
             if (merged != null) {
@@ -92,6 +97,7 @@ final class NoticeRelay {
         while (!unansweredByBatch.isEmpty()
                 && nowNanos - unansweredByBatch.firstEntry().getValue().startedNanos >= FORGET_NANOS) {
             notices -= unansweredByBatch.pollFirstEntry().getValue().notices.size();
+            unsentByOnlyLosses.clear();
         }
     }
 }

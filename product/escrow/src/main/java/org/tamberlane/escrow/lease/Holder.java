@@ -23,7 +23,7 @@ public abstract class Holder<A extends HeldAccount> {
     private static final long RENEW_NANOS = 100 * Terms.NANOS_PER_MILLI;
 
     /** Renewals overlap, each repeating the last. One with more reports than this waits for its reply instead. */
-    private static final int LARGE_RENEWAL = 4_000;
+    private static final int LARGE_RENEWAL = 200;
 
     private static final long LARGE_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
     private static final int MOST_RETRY_STEPS = 3;

@@ -38,7 +38,7 @@ public record Bid(
         return Terms.brokerLease(lease);
     }
 
-    /** The same bid without the text that only the win log needs. */
+    /** The same bid without what only the win log needs. */
     public Bid forLoss() {
         return new Bid(
                 shard,
@@ -50,9 +50,9 @@ public record Bid(
                 number,
                 stampMillis,
                 reservedNanos,
-                quantityMillionths,
-                timeMillis,
-                exchange,
+                0,
+                0,
+                "",
                 "",
                 "",
                 "");

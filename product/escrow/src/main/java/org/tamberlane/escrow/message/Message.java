@@ -73,7 +73,12 @@ public sealed interface Message {
     }
 
     /** Up: wins and final losses to commit. The sender repeats them until it has their receipts. */
-    record Notices(int shard, long batch, List<Notice> notices) implements Message {}
+    record Notices(int shard, long batch, List<Notice> notices) implements Message {
+        /** Such a batch waits behind wins, and is shed first. */
+        public boolean hasOnlyLosses() {
+            return notices.stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
+        }
+    }
 
     /** Down: a receipt for each notice of a batch, in order, once the batch has committed. */
     record Receipts(int shard, long batch, List<Receipt> receipts) implements Message {}

@@ -20,7 +20,9 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body) {
         /** To the leader: change the voters. */
         SET_MEMBERS,
         /** To any replica: send win log blocks from an offset. */
-        FETCH_WINS
+        FETCH_WINS,
+        /** To the leader: hand the shard to the named replica. */
+        HAND_OVER
     }
 
     static boolean isOne(byte[] frame) {

@@ -126,6 +126,12 @@ public final class HostedShard implements Shard {
         }
     }
 
+    /** Asks the leader to hand the shard to this node. */
+    public void askToLead() throws IOException, InterruptedException {
+        byte[] body = new WireWriter().text(self).toBytes();
+        peers.call(leaderName(), PeerCall.Kind.HAND_OVER, books.shard(), body, COMMIT_TIMEOUT);
+    }
+
     /** Carries out another ledger node's call. */
     public byte[] answer(PeerCall call) throws IOException, InterruptedException {
         return switch (call.kind()) {
@@ -135,6 +141,10 @@ public final class HostedShard implements Shard {
             case FETCH_WINS -> PeerCopies.serve(books.winLog().segments(), call.body());
             case SET_MEMBERS -> {
                 log.setMembers(Set.copyOf(new WireReader(call.body()).list(WireReader::text)));
+                yield new byte[0];
+            }
+            case HAND_OVER -> {
+                log.handOver(new WireReader(call.body()).text());
                 yield new byte[0];
             }
             case DONE, FAILED -> throw new IOException("an answer is not a call");

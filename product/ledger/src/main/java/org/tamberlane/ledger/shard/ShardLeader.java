@@ -36,6 +36,9 @@ public final class ShardLeader {
     /** About a second's worth. Past it, messages wait in the leader's backlog, where renewals go first. */
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
+    /** More would only queue in the log, where the renewals behind them could not get past. */
+    private static final int MOST_NOTICES_IN_FLIGHT = 60_000;
+
     private static final int MOST_MESSAGES_WAITING = 4096;
 
     private final ShardBooks books;
@@ -45,6 +48,7 @@ public final class ShardLeader {
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
     private final AtomicInteger entriesInFlight = new AtomicInteger();
+    private final AtomicInteger noticesInFlight = new AtomicInteger();
     private volatile @Nullable Office office;
     private volatile boolean closed;
     private long announcedNanos;
@@ -115,7 +119,14 @@ public final class ShardLeader {
         if (!entry.isEmpty()) {
             byte[] bytes = CommandCodec.encode(entry);
             lastEntryWasLarge = bytes.length > LARGE_ENTRY_BYTES;
+            int notices = entry.stream()
+                    .mapToInt(command -> command instanceof Command.Settle batch
+                            ? batch.notices().notices().size()
+                            : 0)
+                    .sum();
+            noticesInFlight.addAndGet(notices);
             var _ = append(held.term(), bytes)
+                    .whenComplete((_, _) -> noticesInFlight.addAndGet(-notices))
                     .thenAccept(results -> books.withBooks(_ -> {
                         held.leader().applied(results);
                         return results;
@@ -127,7 +138,9 @@ public final class ShardLeader {
         for (Received next = inbox.poll(); next != null; next = inbox.poll()) {
             leader.receive(next.peer(), next.message());
         }
-        return entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT ? leader.poll(System.nanoTime()) : List.of();
+        return entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT
+                ? leader.poll(System.nanoTime(), MOST_NOTICES_IN_FLIGHT - noticesInFlight.get())
+                : List.of();
     }
 
     private @Nullable Office holdOffice() {

@@ -1,0 +1,94 @@
+package org.tamberlane.ledger;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.LedgerConfig;
+
+/**
+ * Brings a shard's leadership to the region with the most replicas, where a majority needs the fewest distant ones. One
+ * node there asks for it, once it has kept up for a while under a leader elsewhere.
+ */
+final class Homecoming {
+    private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
+    private static final Duration CHECK = Duration.ofSeconds(1);
+
+    /** It doubles with each attempt, so that a node that can't hold the office does not keep taking it. */
+    private static final int FIRST_PATIENCE_CHECKS = 30;
+
+    private static final int MOST_PATIENCE_CHECKS = 3_600;
+    private static final int MOST_ENTRIES_BEHIND = 10;
+
+    private final Node<LedgerConfig> node;
+    private final HostedShard shard;
+    private final Thread thread;
+
+    Homecoming(Node<LedgerConfig> node, HostedShard shard) {
+        this.node = node;
+        this.shard = shard;
+        this.thread = Thread.startVirtualThread(this::watch);
+    }
+
+    /** The node that should lead in this leader's place, if any. Shards are dealt out to the home region's nodes. */
+    static @Nullable String betterLeader(List<LedgerConfig> ledgers, String leader, int shard) {
+        Map<String, List<String>> namesByRegion = ledgers.stream()
+                .collect(Collectors.groupingBy(
+                        LedgerConfig::region, Collectors.mapping(LedgerConfig::name, Collectors.toList())));
+        int most = namesByRegion.values().stream().mapToInt(List::size).max().orElse(0);
+        List<String> home = namesByRegion.values().stream()
+                .filter(names -> names.size() == most)
+                .flatMap(List::stream)
+                .sorted()
+                .toList();
+        return home.contains(leader) ? null : home.get(shard % home.size());
+    }
+
+    void close() {
+        thread.interrupt();
+    }
+
+    private void watch() {
+        try {
+            int patience = FIRST_PATIENCE_CHECKS;
+            for (int waited = 0; ; ) {
+                Thread.sleep(CHECK);
+                waited = shouldLead() ? waited + 1 : 0;
+                if (waited >= patience) {
+                    ask();
+                    waited = 0;
+                    patience = Math.min(2 * patience, MOST_PATIENCE_CHECKS);
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean shouldLead() {
+        var status = shard.log().status();
+        String leader = status.leader();
+        return leader != null
+                && node.self()
+                        .name()
+                        .equals(betterLeader(
+                                node.fleet().ledgers(), leader, shard.books().shard()))
+                && shard.whyNotReady().isEmpty()
+                && status.committedIndex() - status.appliedIndex() <= MOST_ENTRIES_BEHIND
+                && shard.log().lastIndex() - shard.log().durableIndex() <= MOST_ENTRIES_BEHIND;
+    }
+
+    private void ask() throws InterruptedException {
+        try {
+            shard.askToLead();
+        } catch (IOException e) {
+            LOG.warn("Could not take over shard {}: {}", shard.books().shard(), e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.tamberlane.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.node.config.LedgerConfig;
+
+class HomecomingTest {
+    @Test
+    void shardsAreDealtOutToTheRegionWithTheMostNodes() {
+        List<LedgerConfig> ledgers = ledgers("asia-1", "east-1", "east-2", "europe-1", "west-1");
+
+        assertThat(Homecoming.betterLeader(ledgers, "asia-1", 0)).isEqualTo("east-1");
+        assertThat(Homecoming.betterLeader(ledgers, "asia-1", 1)).isEqualTo("east-2");
+        assertThat(Homecoming.betterLeader(ledgers, "east-2", 0)).isNull();
+    }
+
+    @Test
+    void aLeaderStaysWhereNoRegionHasMoreNodes() {
+        assertThat(Homecoming.betterLeader(ledgers("asia-1", "east-1", "west-1"), "west-1", 0))
+                .isNull();
+    }
+
+    private static List<LedgerConfig> ledgers(String... names) {
+        return Stream.of(names)
+                .map(name -> new LedgerConfig(name, name.replaceAll("-.*", ""), "host", "host", 1, 2, 3, Path.of(name)))
+                .toList();
+    }
+}
