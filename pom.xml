@@ -34,6 +34,7 @@
     <module>lab/delivery</module>
     <module>cli</module>
     <module>lab/system-tests</module>
+    <module>lab/promise-check</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -1,0 +1,146 @@
+package org.tamberlane.promisecheck.drive;
+
+import static org.tamberlane.promisecheck.history.History.SECOND;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.tamberlane.promisecheck.cluster.Node;
+import org.tamberlane.promisecheck.history.Dollars;
+import org.tamberlane.promisecheck.history.History;
+import org.tamberlane.promisecheck.history.History.Campaign;
+import org.tamberlane.promisecheck.history.History.Kind;
+import org.tamberlane.promisecheck.history.History.Notice;
+import org.tamberlane.promisecheck.history.History.Request;
+
+/** Draws each bid's fate and sends its notices, every attempt to a region drawn afresh. */
+public final class Notices {
+    private static final String PRICE = "${AUCTION_PRICE}";
+    private final List<NoticeLine> bidders;
+    private final History history;
+    private final Tasks tasks;
+
+    public Notices(List<Node> bidders, History history, Tasks tasks) {
+        this.bidders = bidders.stream().map(NoticeLine::new).toList();
+        this.history = history;
+        this.tasks = tasks;
+    }
+
+    void follow(Request request, Campaign campaign, JsonNode bid, long seed) {
+        var fate = new Fate(
+                request, campaign, bid.path("burl").asText(), bid.path("lurl").asText(), new SplittableRandom(seed));
+        tasks.start(fate::play);
+    }
+
+    private final class Fate {
+        private final Request request;
+        private final Campaign campaign;
+        private final String winUrl;
+        private final String lossUrl;
+        private final SplittableRandom random;
+
+        Fate(Request request, Campaign campaign, String winUrl, String lossUrl, SplittableRandom random) {
+            this.request = request;
+            this.campaign = campaign;
+            this.winUrl = winUrl;
+            this.lossUrl = lossUrl;
+            this.random = random;
+        }
+
+        void play() throws IOException, InterruptedException {
+            long bid = campaign.bidCost();
+            long price = random.nextLong(bid / 3, bid + 1);
+            int draw = random.nextInt(1000);
+            if (!tasks.sleep(random.nextLong(random.nextInt(5) == 0 ? 9 * SECOND : SECOND / 2))) {
+                return;
+            }
+            if (request.test()) {
+                send(Kind.MOVES_NO_MONEY, priced(price), 0);
+            } else if (campaign.alwaysWins()) {
+                win(bid);
+            } else if (draw < 120) {
+                win(price);
+            } else if (draw < 150) { // repeated at once, and again after the window
+                tasks.start(() -> send(Kind.WIN, priced(price), price, bidders.get(draw % bidders.size())));
+                win(price);
+                winAfter(random.nextLong(40 * SECOND), price);
+            } else if (draw < 180) { // never retried
+                send(Kind.WIN, priced(price), price);
+            } else if (draw < 190) {
+                win(bid + price);
+            } else if (draw < 195) {
+                retry(Kind.WIN, winUrl.replace(PRICE, random.nextBoolean() ? "" : "%24%7BAUCTION_PRICE%7D"), bid);
+            } else if (draw < 215) {
+                winAfter(random.nextLong(10 * SECOND, 45 * SECOND), price);
+            } else if (draw < 220) {
+                winAfter(2 * History.HORIZON, price);
+            } else if (draw < 225) {
+                send(Kind.MOVES_NO_MONEY, winUrl.replace(PRICE, "AUDIT"), 0);
+            } else if (draw < 235) {
+                send(Kind.FORGED, forged(priced(price)), 0);
+            } else if (!lossUrl.isEmpty() && draw < 600) {
+                lose(draw, price);
+            }
+        }
+
+        private void lose(int draw, long price) throws IOException, InterruptedException {
+            String loss = lossUrl.replace("${AUCTION_LOSS}", "102");
+            if (draw < 245) {
+                send(Kind.FORGED, loss.replace("/loss/", "/win/").replace("reason=102", "price=1"), 0);
+            } else if (draw < 260) {
+                send(Kind.MOVES_NO_MONEY, lossUrl.replace("${AUCTION_LOSS}", "0"), 0);
+                win(price);
+            } else if (draw < 280) {
+                win(price);
+                send(Kind.LOSS, loss, 0);
+            } else {
+                send(Kind.LOSS, loss, 0);
+                if (draw < 310) {
+                    win(price);
+                } else if (draw < 340) {
+                    send(Kind.LOSS, loss, 0);
+                }
+            }
+        }
+
+        /** Changes one character of the token, but not its last, whose low bits may carry nothing. */
+        private String forged(String url) {
+            var changed = new StringBuilder(url);
+            int at = random.nextInt(url.lastIndexOf('/') + 1, url.indexOf('?') - 1);
+            changed.setCharAt(at, url.charAt(at) == 'A' ? 'B' : 'A');
+            return changed.toString();
+        }
+
+        private String priced(long cost) {
+            return winUrl.replace(PRICE, Dollars.cpmOfCost(cost));
+        }
+
+        private void winAfter(long delay, long cost) throws IOException, InterruptedException {
+            if (tasks.sleep(delay)) {
+                win(cost);
+            }
+        }
+
+        private void win(long cost) throws IOException, InterruptedException {
+            retry(Kind.WIN, priced(cost), cost);
+        }
+
+        private void retry(Kind kind, String url, long cost) throws IOException, InterruptedException {
+            int status;
+            do {
+                status = send(kind, url, cost);
+            } while ((status == 0 || status == 503) && tasks.sleep(random.nextLong(SECOND / 5, 2 * SECOND)));
+        }
+
+        private int send(Kind kind, String url, long cost) throws IOException, InterruptedException {
+            return send(kind, url, cost, bidders.get(random.nextInt(bidders.size())));
+        }
+
+        private int send(Kind kind, String url, long cost, NoticeLine bidder) throws IOException, InterruptedException {
+            Notice notice = bidder.send(request.id(), kind, cost, url);
+            history.notices().add(notice);
+            return notice.status();
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.tamberlane.promisecheck.drive;
+
+import static org.tamberlane.promisecheck.history.History.SECOND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.tamberlane.promisecheck.cluster.Admin;
+import org.tamberlane.promisecheck.cluster.Cluster;
+import org.tamberlane.promisecheck.cluster.Node;
+import org.tamberlane.promisecheck.history.History;
+
+/** One run: start a cluster, load it, cause the faults, let the money settle, and read the books. */
+public final class Run {
+    /** Longer than a lease, 30 s and the win window, so that the last fault's money is due back. */
+    private static final long SETTLING_MILLIS = 55_000;
+
+    private Run() {}
+
+    public static History record(Cluster cluster, long seed, int shards) throws IOException, InterruptedException {
+        History history = History.empty();
+        var random = new SplittableRandom(seed);
+        var tasks = new Tasks(history);
+        cluster.command(
+                "up",
+                "--win-window=" + History.WIN_WINDOW / SECOND + "s",
+                "--horizon=" + History.HORIZON / SECOND + "s",
+                "--shards=" + shards);
+        var admin = new Admin(cluster.adminToken());
+        List<Node> ledgers = cluster.nodes("ledger");
+        var campaigns = new Campaigns(random.split(), history);
+        admin.write(ledgers, "POST", "/v1/campaigns", "application/x-ndjson", campaigns.jsonLines());
+        var notices = new Notices(cluster.nodes("bidder"), history, tasks);
+        for (Node bidder : cluster.nodes("bidder")) {
+            var loop = new BidLoop(bidder, campaigns, notices, history, random.split());
+            tasks.start(Thread.ofPlatform().daemon(), () -> loop.runWhile(tasks::running));
+        }
+        for (Node ledger : ledgers) {
+            tasks.start(() -> watchSpend(admin, ledger, history, tasks));
+        }
+        Thread.sleep(8000);
+        try {
+            new Faults(cluster, admin, history, tasks, random.split()).causeAll();
+        } catch (IOException failure) {
+            history.mishaps().add(failure.toString());
+        }
+        Thread.sleep(SETTLING_MILLIS);
+        tasks.stop();
+        Thread.sleep(5000); // for notices that got no answer, or 503
+        for (Node ledger : ledgers) {
+            try {
+                history.winLogByReplica().put(ledger.name(), admin.wins(ledger));
+                admin.spend(ledger).forEach(spend -> history.finalSpend().put(spend.campaign(), spend));
+            } catch (IOException failure) {
+                history.mishaps().add(ledger.name() + "'s books could not be read: " + failure);
+            }
+        }
+        return history;
+    }
+
+    private static void watchSpend(Admin admin, Node ledger, History history, Tasks tasks) throws InterruptedException {
+        while (tasks.sleep(SECOND)) {
+            try {
+                history.spendReads().addAll(admin.spend(ledger));
+            } catch (IOException down) {
+                // A node may refuse a read during a fault. It must not give a wrong one.
+            }
+        }
+    }
+}

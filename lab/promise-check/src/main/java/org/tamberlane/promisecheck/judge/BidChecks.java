@@ -1,0 +1,70 @@
+package org.tamberlane.promisecheck.judge;
+
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.tamberlane.promisecheck.history.History;
+import org.tamberlane.promisecheck.history.History.Bid;
+import org.tamberlane.promisecheck.history.History.Isolation;
+import org.tamberlane.promisecheck.history.History.Request;
+
+/** What bids say, and when they come. */
+final class BidChecks {
+    private BidChecks() {}
+
+    static Verdict wellFormed(Evidence evidence) {
+        var verdict = new Verdict("Answers are no-bids or the right bid, with a unique id");
+        Set<String> ids = new HashSet<>();
+        for (Request request : evidence.history.requests()) {
+            Bid bid = request.bid();
+            long cost = Objects.requireNonNull(evidence.history.campaigns().get(request.campaign()))
+                    .bidCost();
+            verdict.expect(
+                    bid == null
+                            ? request.status() == 204 || request.status() == 0
+                            : ids.add(bid.id()) && bid.campaign().equals(request.campaign()) && bid.cost() == cost,
+                    request::toString);
+        }
+        return verdict;
+    }
+
+    /** A bid is late if it had not come by its deadline, on time if it was read by then, and otherwise undecided. */
+    static Verdict onTime(Evidence evidence) {
+        var verdict = new Verdict("1 No bid is late");
+        long undecided = 0;
+        long leastMargin = Long.MAX_VALUE;
+        for (Story story : evidence.stories) {
+            Request request = story.request();
+            long margin = request.tmax() - (request.lastSilent() - request.writeEnded());
+            leastMargin = Math.min(leastMargin, margin);
+            if (margin >= 0 && request.answerRead() - request.writeBegan() > request.tmax()) {
+                undecided++;
+            } else {
+                verdict.expect(margin >= 0, () -> "at least " + -margin + " us late: " + request);
+            }
+        }
+        if (undecided * 100 > evidence.stories.size()) {
+            verdict.expect(false, () -> "the checker paused too often to judge: over 1% of bids are undecided");
+        }
+        return verdict.note(undecided + " undecided because the checker paused; the closest call had at most "
+                + leastMargin / 1000 + " ms to spare");
+    }
+
+    static Verdict silentWhenCutOff(Evidence evidence) {
+        var verdict = new Verdict("5 A cut-off region stops bidding in 2 s");
+        long longest = 0;
+        for (Isolation isolation : evidence.history.isolations()) {
+            for (Request request : evidence.history.requests()) {
+                long after = request.lastSilent() - isolation.from();
+                if (request.region().equals(isolation.region())
+                        && after > 0
+                        && request.answerRead() < isolation.until()) {
+                    verdict.expect(
+                            request.bid() == null || after <= 2 * History.SECOND, () -> isolation + " " + request);
+                    longest = Math.max(longest, request.bid() == null ? 0 : after);
+                }
+            }
+        }
+        return verdict.note("the last bid came " + longest / 1000 + " ms after the partition command returned");
+    }
+}

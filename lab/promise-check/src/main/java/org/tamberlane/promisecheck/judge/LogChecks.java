@@ -1,0 +1,72 @@
+package org.tamberlane.promisecheck.judge;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tamberlane.promisecheck.history.History.Kind;
+import org.tamberlane.promisecheck.history.History.Spend;
+import org.tamberlane.promisecheck.history.History.WinLine;
+
+/** Whether the ledger's reports tell the truth. */
+final class LogChecks {
+    private LogChecks() {}
+
+    static Verdict onlyRealWins(Evidence evidence) {
+        var verdict = new Verdict("3 Each logged win was sent, at that price, and is logged once");
+        Map<String, Story> byRequest = new HashMap<>();
+        evidence.stories.forEach(story -> byRequest.put(story.request().id(), story));
+        for (WinLine line : evidence.winLog) {
+            Story story = byRequest.get(line.request());
+            verdict.expect(
+                    story != null
+                            && story.lines().size() == 1
+                            && story.notices(Kind.WIN).anyMatch(notice -> notice.status() != 410)
+                            && line.bid().equals(story.bid().id())
+                            && line.campaign().equals(story.bid().campaign())
+                            && line.cost() == story.billed()
+                            && line.cost() == line.charged() + line.writtenOff(),
+                    () -> line + " against " + story);
+        }
+        return verdict;
+    }
+
+    static Verdict agreement(Evidence evidence) {
+        var verdict = new Verdict("3 Every replica has the same wins, and they sum to the spend");
+        Set<WinLine> expected = Set.copyOf(evidence.winLog);
+        evidence.history
+                .winLogByReplica()
+                .forEach((replica, log) -> verdict.expect(
+                        log.size() == evidence.winLog.size() && Set.copyOf(log).equals(expected),
+                        () -> replica + " has " + log.size() + " wins, which differ from " + expected.size()));
+        for (String campaign : evidence.history.campaigns().keySet()) {
+            List<WinLine> lines = evidence.stories(campaign).stream()
+                    .flatMap(story -> story.lines().stream())
+                    .toList();
+            long charged = lines.stream().mapToLong(WinLine::charged).sum();
+            long writtenOff = lines.stream().mapToLong(WinLine::writtenOff).sum();
+            Spend spend = evidence.history.finalSpend().get(campaign);
+            verdict.expect(
+                    spend != null
+                            && spend.wins() == lines.size()
+                            && spend.charged() == charged
+                            && spend.writtenOff() == writtenOff,
+                    () -> spend + " against " + lines.size() + " lines, " + charged + " and " + writtenOff);
+        }
+        return verdict;
+    }
+
+    static Verdict freshReads(Evidence evidence) {
+        var verdict = new Verdict("3 A read sees every win acknowledged before it");
+        for (String campaign : evidence.history.campaigns().keySet()) {
+            long[] acknowledgements = Evidence.acknowledgements(evidence.stories(campaign));
+            for (Spend read : evidence.reads(campaign)) {
+                int found = Arrays.binarySearch(acknowledgements, read.asked());
+                int before = found < 0 ? -found - 1 : found;
+                verdict.expect(read.wins() >= before, () -> read + " after " + before + " acknowledged wins");
+            }
+        }
+        return verdict;
+    }
+}

@@ -1,0 +1,58 @@
+package org.tamberlane.promisecheck.judge;
+
+import static org.tamberlane.promisecheck.history.History.SECOND;
+import static org.tamberlane.promisecheck.history.History.WIN_WINDOW;
+
+import org.tamberlane.promisecheck.history.History.Campaign;
+import org.tamberlane.promisecheck.history.History.Cut;
+import org.tamberlane.promisecheck.history.History.Spend;
+
+/** Whether money comes back from nodes that died or were cut off. */
+final class ReturnChecks {
+    private static final long LEASE = 10 * SECOND;
+    private static final long DUE = LEASE + 30 * SECOND + WIN_WINDOW;
+    /** Two standing bids on each of four bidders. */
+    private static final int BIDS_LEFT_OVER = 8;
+
+    private ReturnChecks() {}
+
+    /** A busy campaign is stopped as each fault begins, so all that it holds, on the victim too, must come free. */
+    static Verdict released(Evidence evidence) {
+        var verdict = new Verdict("4 Held money is released in time");
+        long worst = 0;
+        long worstOnTheClock = 0;
+        for (Cut cut : evidence.history.cuts()) {
+            if (cut.budget() > 0) {
+                continue;
+            }
+            for (Spend read : evidence.reads(cut.campaign())) {
+                long waited = evidence.timeWithLedger(cut.arrived(), read.asked());
+                if (waited > DUE) {
+                    verdict.expect(read.held() == 0, () -> read + ", " + waited / 1000 + " ms after " + cut);
+                }
+                if (read.held() > 0) {
+                    worst = Math.max(worst, waited);
+                    worstOnTheClock = Math.max(worstOnTheClock, read.asked() - cut.arrived());
+                }
+            }
+        }
+        return verdict.note("last seen held after %.1f s of the %d allowed, or %.1f s with ledger outages"
+                .formatted(worst / 1e6, DUE / SECOND, worstOnTheClock / 1e6));
+    }
+
+    static Verdict spentElsewhere(Evidence evidence) {
+        var verdict = new Verdict("4 A campaign that always wins spends its whole budget");
+        long mostLeft = 0;
+        for (Campaign campaign : evidence.history.campaigns().values()) {
+            if (campaign.alwaysWins()) {
+                long charged = evidence.stories(campaign.id()).stream()
+                        .mapToLong(Story::charged)
+                        .sum();
+                long bidsLeft = (campaign.budget() - charged) / campaign.bidCost();
+                mostLeft = Math.max(mostLeft, bidsLeft);
+                verdict.expect(bidsLeft <= BIDS_LEFT_OVER, () -> campaign + " has " + bidsLeft + " bids' worth left");
+            }
+        }
+        return verdict.note("at most " + mostLeft + " bids' worth was left");
+    }
+}
