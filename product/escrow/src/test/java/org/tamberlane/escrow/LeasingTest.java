@@ -6,8 +6,10 @@ import static org.tamberlane.escrow.Rig.REVISION;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.wallet.Slice;
@@ -23,6 +25,21 @@ class LeasingTest {
         assertThat(rig.bid()).isTrue();
         rig.run(6_000);
         assertThat(rig.usedNanos).isEqualTo(2 * BID);
+    }
+
+    @Test
+    void aLeaseWithMoreChangesThanOneRenewalTakesClosesOnlyAfterTheLast() {
+        var random = new SplittableRandom(1);
+        rig.lost = hop -> !hop.withLedger() && random.nextInt(10) == 0;
+        rig.listMore(9_000);
+        rig.run(5_000);
+        assertThat(IntStream.rangeClosed(0, 9_000).filter(rig::bid).count()).isEqualTo(9_001);
+
+        rig.wallet.close(rig.nowNanos);
+        rig.run(9_000);
+
+        assertThat(rig.wallet.isClosed()).isTrue();
+        assertThat(rig.usedNanos).isEqualTo(9_001 * BID);
     }
 
     @Test

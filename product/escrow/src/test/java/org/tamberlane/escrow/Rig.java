@@ -77,6 +77,12 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
         listings.add(new Listing(listings.lastSequence() + 1, 0, generation, 0, open, REVISION, BID, false));
     }
 
+    void listMore(int campaigns) {
+        for (int campaign = 1; campaign <= campaigns; campaign++) {
+            listings.add(new Listing(listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false));
+        }
+    }
+
     void run(long millis) {
         for (long left = millis; left > 0; left -= 10) {
             nowNanos += 10 * Terms.NANOS_PER_MILLI;
@@ -93,8 +99,12 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     }
 
     boolean bid() {
+        return bid(0);
+    }
+
+    boolean bid(int campaign) {
         var permit = wallet.permit();
-        var slice = permit.isValid(nowNanos) ? permit.reserve(0, REVISION, BID) : null;
+        var slice = permit.isValid(nowNanos) ? permit.reserve(campaign, REVISION, BID) : null;
         if (slice != null) {
             slice.commit(BID);
         }

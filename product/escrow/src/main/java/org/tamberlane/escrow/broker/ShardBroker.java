@@ -1,5 +1,8 @@
 package org.tamberlane.escrow.broker;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
@@ -40,6 +43,7 @@ final class ShardBroker {
     private final Feed<Definition> definitions = new Feed<>();
     private final DefinitionReader definitionReader;
     private final NoticeRelay notices;
+    private final SequencedMap<String, FetchDefinitions> fetchesByBidder = new LinkedHashMap<>();
 
     private @Nullable String leader;
     private long leaderTerm;
@@ -109,7 +113,7 @@ final class ShardBroker {
                     toBidders.send(bidder, answer);
                 }
             }
-            case FetchDefinitions fetch -> toBidders.send(bidder, Definitions.page(fetch, definitions));
+            case FetchDefinitions fetch -> fetchesByBidder.put(bidder, fetch);
             case Notices batch -> notices.add(bidder, batch, nowNanos);
             default -> {}
         }
@@ -124,6 +128,7 @@ final class ShardBroker {
             treasury.tick(nowNanos);
         }
         notices.forgetOld(nowNanos);
+        sendDefinitions();
         if (leader == null) {
             return;
         }
@@ -156,6 +161,18 @@ final class ShardBroker {
 
     int bidderLeases() {
         return treasury == null ? 0 : treasury.bidderLeases();
+    }
+
+    /** About one full page a tick. A hundred at once would hold up every renewal for longer than a permit. */
+    private void sendDefinitions() {
+        for (long bytes = 0; bytes < Definitions.PAGE_BYTES && !fetchesByBidder.isEmpty(); ) {
+            Map.Entry<String, FetchDefinitions> fetch = fetchesByBidder.pollFirstEntry();
+            Definitions page = Definitions.page(fetch.getValue(), definitions);
+            toBidders.send(fetch.getKey(), page);
+            bytes += page.definitions().stream()
+                    .mapToLong(each -> each.offer().length)
+                    .sum();
+        }
     }
 
     private void follow(String ledger, long term, long nowNanos) {

@@ -2,7 +2,6 @@ package org.tamberlane.escrow.broker;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Grantor;
@@ -22,6 +21,9 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     /** New bidders are taken on once replies have come this steadily for this long. */
     private static final long STEADY_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
+    /** Each visits an account for every campaign. */
+    private static final int EXPIRIES_PER_TICK = 2;
+
     private record Review(Pool pool, long dueNanos) {}
 
     private final int shard;
@@ -37,7 +39,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     private long nowNanos;
 
     Treasury(int shard, long lease, Feed<Listing> listings, long nowNanos) {
-        super(shard, lease, nowNanos);
+        super(shard, lease, Integer.MAX_VALUE, nowNanos);
         this.shard = shard;
         this.listings = listings;
         this.repliedNanos = nowNanos - STEADY_NANOS;
@@ -93,11 +95,11 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
 
     void tick(long nowNanos) {
         this.nowNanos = nowNanos;
-        for (Lease<Loan> lease : List.copyOf(bidderLeases.values())) {
-            if (lease.isOverdue(millis(nowNanos))) {
-                bidderLeases.remove(lease.id()).expire(this);
-            }
-        }
+        bidderLeases.values().stream()
+                .filter(lease -> lease.isOverdue(millis(nowNanos)))
+                .limit(EXPIRIES_PER_TICK)
+                .toList()
+                .forEach(lease -> bidderLeases.remove(lease.id()).expire(this));
         while (!reviews.isEmpty() && nowNanos - reviews.getFirst().dueNanos >= 0) {
             Pool pool = reviews.removeFirst().pool;
             pool.underReview = false;

@@ -7,7 +7,8 @@ import java.util.function.Function;
 
 /**
  * The accounts whose latest totals the other end has not acknowledged. Every message carries all of them, so an
- * acknowledgement of any message covers each change that was sent in it or before it.
+ * acknowledgement of any message covers each change that was sent in it or before it. A message may stop after a fixed
+ * number: the oldest go first, so it still carries all that earlier ones did.
  */
 final class Changes<A extends Account> {
     static final long ACKNOWLEDGED = -1;
@@ -22,9 +23,14 @@ final class Changes<A extends Account> {
         account.firstSentIn = UNSENT;
     }
 
-    <T> List<T> send(long sequence, Function<A, T> entry) {
-        List<T> entries = new ArrayList<>(accounts.size());
-        for (A account : accounts) {
+    int size() {
+        return accounts.size();
+    }
+
+    <T> List<T> send(long sequence, int most, Function<A, T> entry) {
+        int count = Math.min(most, accounts.size());
+        List<T> entries = new ArrayList<>(count);
+        for (A account : accounts.subList(0, count)) {
             account.firstSentIn = Math.min(account.firstSentIn, sequence);
             entries.add(entry.apply(account));
         }

@@ -31,6 +31,7 @@ public abstract class Holder<A extends HeldAccount> {
 
     private final int shard;
     private final long lease;
+    private final int mostReports;
     private final Long2ObjectLinkedOpenHashMap<A> accounts = new Long2ObjectLinkedOpenHashMap<>();
     private final List<@Nullable A> currentByCampaign = new ArrayList<>();
     private final Changes<A> reports = new Changes<>();
@@ -40,12 +41,15 @@ public abstract class Holder<A extends HeldAccount> {
     private long lastReply;
     private long askedNanos;
     private int largeUnanswered;
+    private boolean reportsLeftOver;
     private long permitUntilNanos;
     private long stampMillis;
     private long stampAdvancedNanos;
     private Stops stops = Stops.NONE;
 
-    protected Holder(int shard, long lease, long nowNanos) {
+    /** @param mostReports in one renewal; the rest follow as soon as it is answered */
+    protected Holder(int shard, long lease, int mostReports, long nowNanos) {
+        this.mostReports = mostReports;
         this.shard = shard;
         this.lease = lease;
         this.askedNanos = nowNanos - RENEW_NANOS;
@@ -62,7 +66,8 @@ public abstract class Holder<A extends HeldAccount> {
     protected abstract void onGranted(A account, long moreNanos, long nowNanos);
 
     public final boolean isRenewalDue(long nowNanos) {
-        return nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
+        return (reportsLeftOver && lastReply == sequence)
+                || nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
     }
 
     /** The grantor has a new leader, which will never answer what the last one was sent. */
@@ -77,6 +82,7 @@ public abstract class Holder<A extends HeldAccount> {
         askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
         List<Report> changed = reports.send(
                 sequence,
+                mostReports,
                 each -> new Report(
                         each.campaign,
                         each.generation,
@@ -89,7 +95,9 @@ public abstract class Holder<A extends HeldAccount> {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);
         }
-        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing, changed);
+        reportsLeftOver = changed.size() < reports.size();
+        // Closing returns whatever is not reported as used, so it must wait for the last report.
+        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing && !reportsLeftOver, changed);
     }
 
     /**

@@ -102,7 +102,10 @@ public final class Lease<A extends Account> {
                 stampMillis,
                 leaving,
                 stops,
-                grants.send(renewal.sequence(), each -> new Grant(each.campaign, each.generation, each.grantedNanos)),
+                grants.send(
+                        renewal.sequence(),
+                        Integer.MAX_VALUE,
+                        each -> new Grant(each.campaign, each.generation, each.grantedNanos)),
                 listings.after(renewal.listingsSeen()));
     }
 

@@ -15,6 +15,9 @@ import org.tamberlane.escrow.message.Message.Renewal;
 final class Purse extends Holder<Slice> {
     private static final long REVIEW_NANOS = 500 * Terms.NANOS_PER_MILLI;
 
+    /** A few milliseconds of a broker's time, so that it keeps every permit going while many bidders fill a purse. */
+    private static final int MOST_REPORTS = 2_000;
+
     private record Review(Slice slice, long dueNanos) {}
 
     final String broker;
@@ -31,7 +34,7 @@ final class Purse extends Holder<Slice> {
     private boolean closing;
 
     Purse(int shard, long lease, String broker, IntConsumer onFunded, long nowNanos) {
-        super(shard, lease, nowNanos);
+        super(shard, lease, MOST_REPORTS, nowNanos);
         this.broker = broker;
         this.onFunded = onFunded;
         this.openedNanos = nowNanos;
