@@ -18,6 +18,7 @@ import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeDesk;
 import org.tamberlane.bidder.rehearsal.Rehearsal;
 import org.tamberlane.bidder.route.Router;
+import org.tamberlane.bidder.settings.KeyRecord;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.command.UserError;
 import org.tamberlane.http.HttpListener;
@@ -52,8 +53,14 @@ final class Bidder implements Service {
     Bidder(Node<BidderConfig> node) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
+        var keys = new KeyRecord(node.self().dataDir());
+        keys.update(node.fleet().signing().keys());
         settings = Settings.of(node.fleet(), region);
-        node.onReload(fleet -> settings = Settings.of(fleet, region));
+        node.onReload(fleet -> {
+            Settings next = Settings.of(fleet, region);
+            keys.update(fleet.signing().keys());
+            settings = next;
+        });
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         catalog = new Catalog(node.fleet().shards(), indexer::start);

@@ -1,0 +1,56 @@
+package org.tamberlane.bidder.settings;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.SigningKey;
+
+/**
+ * Remembers across restarts which value each signing key's id stands for, as empty files named by id and fingerprint. A
+ * running bidder refuses a new value under an old id, and without this a restart would let it in.
+ */
+public final class KeyRecord {
+    private final Path folder;
+
+    public KeyRecord(Path dataDir) {
+        folder = dataDir.resolve("signing-keys-v1");
+    }
+
+    /** Records these keys and forgets all others. If one has changed, it throws {@link UserError} and does neither. */
+    public void update(List<SigningKey> keys) {
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            Set<String> recorded =
+                    files.map(file -> file.getFileName().toString()).collect(toSet());
+            for (SigningKey key : keys) {
+                if (!recorded.contains(nameOf(key))
+                        && recorded.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {
+                    throw new UserError(key.secret().setting() + ": key " + key.id()
+                            + " had another value when this bidder last ran, and this one would refuse the wins of"
+                            + " earlier bids. Put the old value back, and add the new one under a new id. If the old"
+                            + " one has long been out of use, delete " + folder);
+                }
+            }
+            for (SigningKey key : keys) {
+                if (!recorded.remove(nameOf(key))) {
+                    Files.createFile(folder.resolve(nameOf(key)));
+                }
+            }
+            for (String retired : recorded) {
+                Files.delete(folder.resolve(retired));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String nameOf(SigningKey key) {
+        return key.id() + "-" + key.fingerprint();
+    }
+}
