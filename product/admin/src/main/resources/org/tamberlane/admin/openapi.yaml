@@ -147,7 +147,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/spend:
     get:
-      summary: Every campaign's spend, by default on its current day
+      summary: Every campaign's spend, by default on its current day; days are kept for 92 days
       x-role: read
       parameters:
         - $ref: "#/components/parameters/from"
@@ -198,7 +198,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/budget-changes:
     get:
-      summary: Who set each budget, and when
+      summary: Who set each budget, and when; kept for 92 days after it was replaced
       x-role: read
       parameters:
         - $ref: "#/components/parameters/campaign"
@@ -257,6 +257,43 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/FleetTraffic"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/members:
+    get:
+      summary: Each shard's members and leader, as this ledger node sees them; answers without a leader
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/vouch:
+    post:
+      summary: Let a restarted node rejoin although too few peers are up to check its log
+      description: Vouching for an old copy of a disk can lose acknowledged wins. Any other node answers 503, and an empty disk 412.
+      x-role: operate
+      parameters:
+        - {name: node, in: query, required: true, description: The ledger node that is called, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/replace:
+    post:
+      summary: Give one ledger node's vote to another, in every shard; safe to repeat
+      x-role: operate
+      parameters:
+        - {name: old, in: query, required: true, description: The member that leaves, schema: {type: string}}
+        - {name: new, in: query, required: true, description: A running node in every ledger node's fleet file, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/backup:
+    get:
+      summary: Download every shard's books and win log, for `tamberlane ledger restore`
+      x-role: operate
+      responses:
+        "200":
+          description: All that was acknowledged before the call
+          content:
+            application/zip: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
       summary: This document
@@ -285,6 +322,28 @@ components:
     from: {name: from, in: query, description: The first day, schema: {$ref: "#/components/schemas/Day"}}
     to: {name: to, in: query, description: "The last day, included", schema: {$ref: "#/components/schemas/Day"}}
   responses:
+    Members:
+      description: This ledger node's own view
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [node, reachable, shards]
+            properties:
+              node: {type: string}
+              reachable: {type: array, description: The other ledger nodes that answer this one, items: {type: string}}
+              shards:
+                type: array
+                items:
+                  type: object
+                  required: [shard, term, leader, applied_index, state, members]
+                  properties:
+                    shard: {type: integer}
+                    term: {type: integer}
+                    leader: {type: [string, "null"]}
+                    applied_index: {type: integer}
+                    state: {type: string, description: "ready, or what the replica waits for"}
+                    members: {type: array, items: {type: string}}
     Problem:
       description: 400 invalid, 401 no valid token, 403 too low a role, 404 unknown, 412 stale, 413 too large, 415 wrong type, 503 try again
       content:
