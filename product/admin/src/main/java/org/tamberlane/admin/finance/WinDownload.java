@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,8 +71,9 @@ final class WinDownload {
         try {
             var text = new ByteArrayOutputStream(BATCH_BYTES);
             var table = new Table(format, COLUMNS, text);
+            var times = new TimeText();
             for (Line line : lines) {
-                write(line.win(), table).text(line.cursor());
+                write(line.win(), table, times).text(line.cursor());
             }
             table.finish();
             return text;
@@ -82,7 +82,7 @@ final class WinDownload {
         }
     }
 
-    private static Table write(WinRow win, Table table) throws IOException {
+    private static Table write(WinRow win, Table table, TimeText times) throws IOException {
         Bid bid = win.bid();
         return table.text(bid.id())
                 .text(win.campaign())
@@ -91,8 +91,8 @@ final class WinDownload {
                 .text(bid.exchange())
                 .text(bid.requestId())
                 .text(bid.impId())
-                .text(Instant.ofEpochMilli(bid.timeMillis()).toString())
-                .text(Instant.ofEpochMilli(win.notice().timeMillis()).toString())
+                .text(times.of(bid.timeMillis()))
+                .text(times.of(win.notice().timeMillis()))
                 .money(win.costNanos())
                 .money(win.chargedNanos())
                 .money(win.writtenOffNanos())
