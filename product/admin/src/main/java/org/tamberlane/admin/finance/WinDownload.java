@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,9 +72,8 @@ final class WinDownload {
         try {
             var text = new ByteArrayOutputStream(BATCH_BYTES);
             var table = new Table(format, COLUMNS, text);
-            var times = new TimeText();
             for (Line line : lines) {
-                write(line.win(), table, times).text(line.cursor());
+                write(line.win(), table).text(line.cursor());
             }
             table.finish();
             return text;
@@ -82,7 +82,7 @@ final class WinDownload {
         }
     }
 
-    private static Table write(WinRow win, Table table, TimeText times) throws IOException {
+    private static Table write(WinRow win, Table table) throws IOException {
         Bid bid = win.bid();
         return table.text(bid.id())
                 .text(win.campaign())
@@ -91,8 +91,8 @@ final class WinDownload {
                 .text(bid.exchange())
                 .text(bid.requestId())
                 .text(bid.impId())
-                .text(times.of(bid.timeMillis()))
-                .text(times.of(win.notice().timeMillis()))
+                .text(Instant.ofEpochMilli(bid.timeMillis()).toString())
+                .text(Instant.ofEpochMilli(win.notice().timeMillis()).toString())
                 .money(win.costNanos())
                 .money(win.chargedNanos())
                 .money(win.writtenOffNanos())
