@@ -47,9 +47,32 @@ A forgotten vote can't be fenced, because the silent candidate's term is unknown
 after it began to ask, and a poll that lacks a peer counts only answers asked for 2 s after the start. This is the one
 place where the gate rests on clocks, and only on their rates. When all four answer, neither step is needed.
 
-These are arguments, with unit tests for each step and a five-replica test of the rolled-back disk. They have not been
-model-checked. One gap is known: a fence lives in memory, so a witness that restarts while the fenced leader is still
-frozen relies on its own poll, which spares that leader if it answers.
+## What a model found
+
+At first all this was only argued, with one gap known: a fence lived in memory. `GateModelTest` now runs five textbook Raft
+replicas around the real `Gate`, `Poll` and `Candidacy`. It holds messages in flight across restarts, rolls disks back and
+wipes them. It checks that no term has two leaders and no leader lacks a committed entry, and that each run recovers.
+
+The known gap was real, and there were four more. The first four below were found by reasoning while the model was being
+written. Each was then confirmed by taking its fix out again. Only the last was found by the model itself.
+
+| Fault | Fix |
+|---|---|
+| A fenced witness restarts, hears the frozen leader wake, spares it, and gives it the third acknowledgement. | The fence is saved. |
+| A replica learns a term from its poll, but later testifies to Raft's own, older one. A second rollback elsewhere then gives that term two leaders. | The floor's term is the fence too, and testimony includes it. A fence is now a promise like a vote. |
+| A leader answers the first round and is spared, then falls silent. The floor came from the last round alone, without its log. | The floor is the most that anyone has said. |
+| With two empty disks: a witness is fenced, wiped and back in service before the other two are fenced. | One more round, after three are fenced. A time limit on answers would also do, but rests on clocks. |
+| Three replicas take as their floor an uncommitted entry, whose only copy is then lost. Nobody can be elected again. | A replica still behind after 10 s polls afresh, and keeps the lower floor. |
+
+The fresh poll's first draft remembered that the leader had answered the poll before, and so spared it while forgetting its
+log. 200,000 seeds passed with that bug, and it was caught by reading. That is the measure of the random search: it is not
+exhaustive. Checking after each move whether a bad election *could* be won, and giving each seed its own mix of moves, brought
+most removed rules within 10,000 seeds. Four stayed unfound after 400,000, as they need a dozen moves in order, so those runs
+are scripted. Each of 20 removals now fails the test.
+
+The model also stalled with two empty disks and a restart of the other three. That is the cost described next, so its
+recovery includes an operator who vouches. It leaves out Ratis itself, pre-votes, snapshots and changes of members, and it
+calls the gate where `ShardGuard` does, rather than through it. `ReplicaTest` covers that wiring.
 
 ## What it costs
 

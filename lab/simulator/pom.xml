@@ -20,5 +20,6 @@
       <artifactId>tamberlane-command</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency><groupId>org.tamberlane</groupId><artifactId>tamberlane-consensus</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

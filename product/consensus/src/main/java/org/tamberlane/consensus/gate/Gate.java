@@ -1,5 +1,7 @@
 package org.tamberlane.consensus.gate;
 
+import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code CATCHING_UP}: takes appends, and votes only for a candidate whose log reaches the floor.
  *   <li>{@code OPEN}: its own log reaches the floor, so it may stand for election and answer clients.
  * </ol>
+ *
+ * <p>The <i>fence</i> is a term in which the replica acts as if it had voted: it follows no earlier leader, and votes
+ * only in later terms. Like a vote, it is saved before it counts, and told to peers that poll.
  */
 public final class Gate {
     public enum Stage {
@@ -19,34 +24,75 @@ public final class Gate {
         OPEN
     }
 
+    /** What a gate keeps beside the log. Each change is durable when its call returns. */
+    public interface Disk {
+        boolean isWitness();
+
+        void markWitness() throws IOException;
+
+        long fenceTerm() throws IOException;
+
+        void saveFenceTerm(long term) throws IOException;
+    }
+
+    private final Disk disk;
     private @Nullable Floor floor;
-    private long lowestLeaderTerm;
+    private long fenceTerm;
+    private boolean witness;
     private boolean open;
 
-    /** Sets the floor. A later call replaces it only with {@link Floor#NONE}, which is an operator's word. */
-    public synchronized void learn(Floor found) {
-        if (floor == null || found.equals(Floor.NONE)) {
-            floor = found;
+    public Gate(Disk disk) throws IOException {
+        this.disk = disk;
+        this.fenceTerm = disk.fenceTerm();
+        this.witness = disk.isWitness();
+    }
+
+    /** Each poll's floor is a true bound, so the lowest counts. {@link Floor#NONE} is an operator's word. */
+    public synchronized void learn(Floor found) throws IOException {
+        if (floor == null || !found.last().reaches(floor.last())) {
             fence(found.term());
+            floor = found;
         }
     }
 
-    /** Refuses, from now on, leaders of terms below {@code term}. */
-    public synchronized void fence(long term) {
-        lowestLeaderTerm = Math.max(lowestLeaderTerm, term);
+    public synchronized void fence(long term) throws IOException {
+        if (term > fenceTerm) {
+            disk.saveFenceTerm(term);
+            fenceTerm = term;
+        }
     }
 
-    public synchronized long lowestLeaderTerm() {
-        return lowestLeaderTerm;
+    public synchronized long fenceTerm() {
+        return fenceTerm;
     }
 
-    /** Opens the gate, for good, if the replica's own log now reaches the floor. */
-    public synchronized void advance(Position own) {
+    /** Opens the gate, for good, if the replica's own log now reaches the floor. Once whole, it is a witness too. */
+    public synchronized void advance(Position own, boolean stateIsWhole) throws IOException {
         open |= floor != null && own.reaches(floor.last());
+        if (!witness && open && stateIsWhole) {
+            disk.markWitness();
+            witness = true;
+        }
     }
 
+    /** Whether the log is this member's own, and not the emptiness of a replaced disk. */
+    public synchronized boolean isWitness() {
+        return witness;
+    }
+
+    /** The answer to a peer's poll, given Raft's own view. Only a witness has one. */
+    public synchronized Optional<Testimony> testify(long raftTerm, Position last, boolean leads) {
+        long term = Math.max(raftTerm, fenceTerm);
+        return witness ? Optional.of(new Testimony(term, last, leads && term == raftTerm)) : Optional.empty();
+    }
+
+    public synchronized boolean mayFollow(long leaderTerm) {
+        return floor != null && leaderTerm >= fenceTerm;
+    }
+
+    /** A candidate votes for itself, so this also says whether the replica may stand. */
     public synchronized boolean mayVote(long electionTerm, Position candidate) {
-        return floor != null && electionTerm > floor.term() && (open || candidate.reaches(floor.last()));
+        return floor != null && electionTerm > fenceTerm && (open || candidate.reaches(floor.last()));
     }
 
     public synchronized Stage stage() {

@@ -1,34 +1,53 @@
 package org.tamberlane.consensus.gate;
 
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Finds a starting replica's {@link Floor} from its peers' testimony.
+ * Finds a starting replica's {@link Floor}: the most that any peer has testified to. If it is still asked long after
+ * that, it starts afresh, as the floor may be an uncommitted entry whose last copy has since been lost.
  *
- * <p>If every peer answers, whoever holds a forgotten promise has answered too. Otherwise enough must answer to meet
- * every majority that included this replica: three of the other four. A silent peer might then still add a forgotten
- * promise to new ones, so two more steps shut that out. Votes: answers count only once any vote cast before the start
- * is too old to be used. Acknowledgements: the witnesses first promise to refuse every leader so far, unless one of
- * them is the leader, and then testify again.
+ * <p>If every peer answers, whoever holds a forgotten promise has answered too. Otherwise a silent peer might still add
+ * a forgotten promise to new ones, and the {@link Round}s shut that out. Each needs enough answers to meet every majority
+ * that included this replica: three of the other four.
  */
 public final class Poll {
-    /** A candidate discards votes that arrive later than this after it began to ask. */
-    public static final Duration VOTE_LIFETIME = Duration.ofMillis(1500);
+    public enum Round {
+        /** Waits until any vote cast before the start is too old to be used. */
+        WAIT,
+        /** Finds the highest term that can have a leader. */
+        SURVEY,
+        /** Has witnesses refuse every leader so far, except one that has answered. */
+        FENCE,
+        /** Asks again, as a witness may have lost its disk, and its fence, before the others had theirs. */
+        CONFIRM,
+        DONE
+    }
 
-    private static final long QUIET_NANOS = VOTE_LIFETIME.plusMillis(500).toNanos();
-    private static final long NO_FENCE = 0;
+    /** @param fenceTerm what the witness must set its fence to before it answers */
+    public record Question(int attempt, Round round, long fenceTerm) {
+        public static final Question NO_FENCE = new Question(-1, Round.WAIT, 0);
+    }
+
+    private static final long WAIT_NANOS =
+            Candidacy.VOTE_LIFETIME_NANOS + Duration.ofMillis(500).toNanos();
+
+    private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final int peers;
     private final int needed;
     private final long startNanos;
-    private final Map<String, Testimony> anyByPeer = new HashMap<>();
-    private final Map<String, Testimony> quietByPeer = new HashMap<>();
-    private final Map<String, Testimony> fencedByPeer = new HashMap<>();
-    private long fenceTerm = NO_FENCE;
+    private final Set<String> heard = new TreeSet<>();
+    private final Set<String> heardThisRound = new HashSet<>();
+    private int attempt;
+    private long unfinishedNanos;
+    private Round round = Round.WAIT;
+    private Floor floor = Floor.NONE;
+    private long answeringLeaderTerm = -1;
+    private long fenceTerm;
 
     public Poll(int members, long startNanos) {
         this.peers = members - 1;
@@ -36,38 +55,67 @@ public final class Poll {
         this.startNanos = startNanos;
     }
 
-    /** The term below which the next witness asked must refuse leaders. */
-    public synchronized long fenceTerm() {
-        return fenceTerm;
+    /** What to ask a peer now. */
+    public synchronized Question question(long nowNanos) {
+        if (floor().isEmpty()) {
+            unfinishedNanos = nowNanos;
+        } else if (nowNanos - unfinishedNanos < RETRY_NANOS) {
+            return Question.NO_FENCE;
+        } else {
+            startAfresh(nowNanos);
+        }
+        if (round == Round.WAIT && nowNanos - startNanos >= WAIT_NANOS) {
+            round = Round.SURVEY;
+        }
+        return new Question(attempt, round, fenceTerm);
     }
 
-    public synchronized void hear(String peer, long askedNanos, long askedFenceTerm, Testimony testimony) {
-        anyByPeer.put(peer, testimony);
-        if (askedFenceTerm != NO_FENCE) {
-            fencedByPeer.put(peer, testimony);
-        } else if (fenceTerm == NO_FENCE && askedNanos - startNanos >= QUIET_NANOS) {
-            quietByPeer.put(peer, testimony);
-            if (quietByPeer.size() >= needed) {
-                fenceTerm = fenceFor(quietByPeer.values());
+    public synchronized void hear(String peer, Question question, Testimony testimony) {
+        if (question.attempt() != attempt) {
+            return;
+        }
+        heard.add(peer);
+        floor = floor.raisedBy(testimony);
+        if (testimony.leads()) {
+            answeringLeaderTerm = Math.max(answeringLeaderTerm, testimony.term());
+        }
+        if (question.round() == round && round != Round.WAIT) {
+            heardThisRound.add(peer);
+            if (heardThisRound.size() >= needed) {
+                endRound();
             }
         }
     }
 
     public synchronized Optional<Floor> floor() {
-        if (anyByPeer.size() == peers) {
-            return Optional.of(Floor.of(anyByPeer.values()));
-        }
-        return fencedByPeer.size() >= needed ? Optional.of(Floor.of(fencedByPeer.values())) : Optional.empty();
+        return heard.size() == peers || round == Round.DONE ? Optional.of(floor) : Optional.empty();
     }
 
     /** Says how far the poll has come, for the operator. */
     public synchronized String progress() {
-        return "needs " + needed + " peers with a log of their own, has heard from " + anyByPeer.keySet();
+        return "needs " + needed + " peers with a log of their own, has heard from " + heard;
     }
 
-    private static long fenceFor(Collection<Testimony> testimonies) {
-        long term = Floor.of(testimonies).term();
-        boolean leaderAnswered = testimonies.stream().anyMatch(each -> each.leads() && each.term() == term);
-        return leaderAnswered ? term : term + 1;
+    private void startAfresh(long nowNanos) {
+        attempt++;
+        unfinishedNanos = nowNanos;
+        heard.clear();
+        heardThisRound.clear();
+        round = Round.WAIT;
+        floor = Floor.NONE;
+        answeringLeaderTerm = -1;
+        fenceTerm = 0;
+    }
+
+    private void endRound() {
+        heardThisRound.clear();
+        if (round == Round.SURVEY) {
+            fenceTerm = answeringLeaderTerm == floor.term() ? floor.term() : floor.term() + 1;
+        }
+        round = switch (round) {
+            case WAIT, SURVEY -> Round.FENCE;
+            case FENCE -> Round.CONFIRM;
+            case CONFIRM, DONE -> Round.DONE;
+        };
     }
 }

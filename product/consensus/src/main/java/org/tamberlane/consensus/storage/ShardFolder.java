@@ -3,16 +3,20 @@ package org.tamberlane.consensus.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
+import org.tamberlane.consensus.gate.Gate;
 
 /**
  * Where one shard's log, votes and snapshots lie. Its witness mark says that the log is this member's own, and not the
  * emptiness of a replaced disk. Only founding and catching up set the mark, and only marked peers count in a poll.
  */
-public final class ShardFolder {
+public final class ShardFolder implements Gate.Disk {
+    private static final String FENCE = "fence-";
     private static final long GROUP_ID_PREFIX = 0x74616d6265726c61L;
     private static final int TRIAL_BYTES = 16 << 20;
 
@@ -57,15 +61,38 @@ public final class ShardFolder {
         Durable.syncTree(root);
     }
 
+    @Override
     public boolean isWitness() {
         return Files.exists(witnessMark());
     }
 
+    @Override
     public void markWitness() throws IOException {
         Files.createDirectories(root);
         Files.write(witnessMark(), new byte[0]);
         Durable.sync(witnessMark());
         syncNames();
+    }
+
+    @Override
+    public long fenceTerm() throws IOException {
+        return fences().stream()
+                .mapToLong(file -> Long.parseLong(file.getFileName().toString().substring(FENCE.length())))
+                .max()
+                .orElse(0);
+    }
+
+    /** The term is the name of an empty file, which can't be half written. */
+    @Override
+    public void saveFenceTerm(long term) throws IOException {
+        Path fence = root.resolve(FENCE + term);
+        Durable.sync(Files.write(fence, new byte[0]));
+        syncNames();
+        for (Path file : fences()) {
+            if (!file.equals(fence)) {
+                Files.delete(file);
+            }
+        }
     }
 
     /** Makes new log segments and the last vote durable. */
@@ -97,6 +124,13 @@ public final class ShardFolder {
         Files.move(root, aside.resolve(root.getFileName()));
         Durable.sync(parent);
         return aside;
+    }
+
+    private List<Path> fences() throws IOException {
+        try (Stream<Path> files = Files.list(root)) {
+            return files.filter(file -> file.getFileName().toString().matches(FENCE + "\\d{1,18}"))
+                    .toList();
+        }
     }
 
     private Path witnessMark() {

@@ -11,6 +11,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.gate.Poll;
 
 /**
  * Asks one peer for its testimony, on a thread of its own. It goes on after the gates open: an election must find the
@@ -93,12 +94,11 @@ public final class Prober implements AutoCloseable {
     }
 
     private void probe(ShardGuard guard) throws IOException {
-        long fenceTerm = guard.stage() == Gate.Stage.POLLING ? guard.poll().fenceTerm() : 0;
-        long askedNanos = System.nanoTime();
+        Poll.Question question = guard.question();
         RequestVoteReplyProto answer =
-                grpc.requestVote(Messages.probe(self, peer, guard.folder().groupId(), fenceTerm));
+                grpc.requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
         if (answer.getServerReply().getSuccess()) {
-            guard.poll().hear(peer.toString(), askedNanos, fenceTerm, Messages.testimony(answer));
+            guard.poll().hear(peer.toString(), question, Messages.testimony(answer));
         }
         guard.advance();
     }

@@ -3,6 +3,7 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -21,11 +22,11 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.gate.Candidacy;
 import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Poll;
 import org.tamberlane.consensus.gate.Position;
-import org.tamberlane.consensus.gate.Testimony;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
@@ -35,15 +36,13 @@ public final class ShardGuard {
     private final RaftServer.Division division;
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
-    private final Gate gate = new Gate();
+    private final Gate gate;
+    private final Candidacy candidacy = new Candidacy();
     private final Poll poll;
     /** Appends share it; a fence takes it alone, so that no append slips between the fence and the testimony. */
     private final ReadWriteLock appending = new ReentrantReadWriteLock();
 
-    private volatile boolean witness;
     private volatile long appendedNanos = System.nanoTime();
-    private long campaignTerm;
-    private long campaignStartNanos;
 
     public ShardGuard(RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole)
             throws IOException {
@@ -51,8 +50,8 @@ public final class ShardGuard {
         this.folder = folder;
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
-        this.witness = folder.isWitness();
-        if (members == 1 && !witness) {
+        this.gate = new Gate(folder);
+        if (members == 1 && !gate.isWitness()) {
             throw new IOException("The only replica has no log: found a cluster, or restore a backup");
         }
         advance();
@@ -65,7 +64,7 @@ public final class ShardGuard {
 
     /** Takes an operator's word that this disk was not rolled back. An empty disk can't be vouched for. */
     public void vouch() throws IOException {
-        if (!witness) {
+        if (!gate.isWitness()) {
             throw new IOException("This node has no log of its own to vouch for");
         }
         gate.learn(Floor.NONE);
@@ -99,20 +98,23 @@ public final class ShardGuard {
         return folder;
     }
 
+    Poll.Question question() {
+        return gate.stage() == Gate.Stage.OPEN ? Poll.Question.NO_FENCE : poll.question(System.nanoTime());
+    }
+
     Poll poll() {
         return poll;
     }
 
     void advance() throws IOException {
-        if (witness && gate.stage() == Gate.Stage.OPEN) {
+        if (gate.isWitness() && gate.stage() == Gate.Stage.OPEN) {
             return;
         }
-        poll.floor().ifPresent(gate::learn);
-        gate.advance(lastPosition());
-        if (!witness && stage() == Gate.Stage.OPEN) {
-            folder.markWitness();
-            witness = true;
+        Optional<Floor> floor = poll.floor();
+        if (floor.isPresent()) {
+            gate.learn(floor.get());
         }
+        gate.advance(lastPosition(), stateIsWhole.getAsBoolean());
     }
 
     RequestVoteReplyProto onVoteRequest(RequestVoteRequestProto request, RaftServer server) throws IOException {
@@ -121,7 +123,7 @@ public final class ShardGuard {
         }
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         if (!gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
-            return Messages.refusal(request, gate.lowestLeaderTerm());
+            return Messages.refusal(request, gate.fenceTerm());
         }
         RequestVoteReplyProto reply = server.requestVote(request);
         folder.syncLogNames();
@@ -133,8 +135,8 @@ public final class ShardGuard {
         requireFloor();
         appending.readLock().lock();
         try {
-            if (request.getLeaderTerm() < gate.lowestLeaderTerm()) {
-                return CompletableFuture.completedFuture(Messages.notLeader(request, gate.lowestLeaderTerm()));
+            if (!gate.mayFollow(request.getLeaderTerm())) {
+                return CompletableFuture.completedFuture(Messages.notLeader(request, gate.fenceTerm()));
             }
             appendedNanos = System.nanoTime();
             return server.appendEntriesAsync(request).thenApply(this::durably);
@@ -145,7 +147,7 @@ public final class ShardGuard {
 
     InstallSnapshotReplyProto onSnapshot(InstallSnapshotRequestProto request, RaftServer server) throws IOException {
         requireFloor();
-        if (request.getLeaderTerm() < gate.lowestLeaderTerm()) {
+        if (!gate.mayFollow(request.getLeaderTerm())) {
             throw new IOException("Term " + request.getLeaderTerm() + " is over");
         }
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
@@ -165,7 +167,7 @@ public final class ShardGuard {
     }
 
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerRpc peers) throws IOException {
-        RequestVoteReplyProto refusal = Messages.refusal(request, gate.lowestLeaderTerm());
+        RequestVoteReplyProto refusal = Messages.refusal(request, gate.fenceTerm());
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         // A candidate votes for itself, so it is held to the voter's rule too.
         if (!isFitToLead() || !gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
@@ -174,29 +176,18 @@ public final class ShardGuard {
         if (request.getPreVote()) {
             return peers.requestVote(request);
         }
-        long startNanos = campaignStart(electionTerm);
+        candidacy.ask(electionTerm, System.nanoTime());
         folder.syncLogNames();
         RequestVoteReplyProto reply = peers.requestVote(request);
-        return System.nanoTime() - startNanos < Poll.VOTE_LIFETIME.toNanos() ? reply : refusal;
+        return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
     private boolean isFitToLead() {
         return stage() == Gate.Stage.OPEN && !isReplaying();
     }
 
-    private synchronized long campaignStart(long term) {
-        if (term > campaignTerm) {
-            campaignTerm = term;
-            campaignStartNanos = System.nanoTime();
-        }
-        return term == campaignTerm ? campaignStartNanos : campaignStartNanos - Poll.VOTE_LIFETIME.toNanos();
-    }
-
-    private RequestVoteReplyProto testify(RequestVoteRequestProto probe) {
-        if (!witness) {
-            return Messages.refusal(probe, 0);
-        }
-        if (Messages.fenceTerm(probe) > gate.lowestLeaderTerm()) {
+    private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {
+        if (Messages.fenceTerm(probe) > gate.fenceTerm()) {
             appending.writeLock().lock();
             try {
                 gate.fence(Messages.fenceTerm(probe));
@@ -207,7 +198,9 @@ public final class ShardGuard {
         Position last = lastPosition();
         long term = division.getInfo().getCurrentTerm();
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
-        return Messages.answer(probe, new Testimony(Math.max(term, last.term()), last, leads));
+        return gate.testify(Math.max(term, last.term()), last, leads)
+                .map(testimony -> Messages.answer(probe, testimony))
+                .orElseGet(() -> Messages.refusal(probe, 0));
     }
 
     private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply) {

@@ -2,9 +2,13 @@ package org.tamberlane.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.consensus.storage.ShardFolder;
 
 class GateTest {
     private static final long LATER = Duration.ofSeconds(3).toNanos();
@@ -12,69 +16,96 @@ class GateTest {
     private static final Position LAST = new Position(7, 100);
     private static final Testimony FOLLOWER = new Testimony(7, LAST, false);
 
-    private final Gate gate = new Gate();
     private final Poll poll = new Poll(5, 0);
 
+    @TempDir
+    Path disk;
+
+    private Gate start() throws IOException {
+        var folder = new ShardFolder(disk, 0);
+        folder.markWitness();
+        return new Gate(folder);
+    }
+
+    private void hear(List<String> peers, long nowNanos, Testimony testimony) {
+        peers.forEach(peer -> poll.hear(peer, poll.question(nowNanos), testimony));
+    }
+
     @Test
-    void aReplicaBehindTheFloorBacksOnlyACompleteCandidateInANewTerm() {
+    void aReplicaBehindTheFloorBacksOnlyACompleteCandidateInANewTerm() throws IOException {
+        Gate gate = start();
         assertThat(gate.mayVote(8, LAST)).isFalse();
         gate.learn(new Floor(7, LAST));
-        gate.advance(new Position(6, 500));
+        gate.advance(new Position(6, 500), true);
 
         assertThat(gate.stage()).isEqualTo(Gate.Stage.CATCHING_UP);
         assertThat(gate.mayVote(8, new Position(7, 99))).isFalse();
         assertThat(gate.mayVote(7, LAST)).isFalse();
         assertThat(gate.mayVote(8, LAST)).isTrue();
 
-        gate.advance(new Position(8, 90));
+        gate.advance(new Position(8, 90), true);
         assertThat(gate.stage()).isEqualTo(Gate.Stage.OPEN);
         assertThat(gate.mayVote(7, LAST)).isFalse();
     }
 
     @Test
+    void aFenceOutlivesTheProcessAndAnOperatorsWord() throws IOException {
+        start().fence(9);
+        start().fence(10);
+
+        Gate gate = start();
+        gate.learn(Floor.NONE);
+
+        assertThat(gate.mayFollow(9)).isFalse();
+        assertThat(gate.mayFollow(10)).isTrue();
+        assertThat(gate.testify(7, LAST, true)).contains(new Testimony(10, LAST, false));
+    }
+
+    @Test
     void answersFromEveryPeerGiveTheFloorAtOnce() {
-        THREE.forEach(peer -> poll.hear(peer, 0, 0, FOLLOWER));
+        hear(THREE, 0, FOLLOWER);
         assertThat(poll.floor()).isEmpty();
 
-        poll.hear("e", 0, 0, new Testimony(9, new Position(6, 200), false));
+        hear(List.of("e"), 0, new Testimony(9, new Position(6, 200), false));
 
         assertThat(poll.floor()).contains(new Floor(9, LAST));
     }
 
     @Test
     void withAPeerSilentAnswersCountOnlyOnceEarlierVotesHaveLapsed() {
-        THREE.forEach(peer -> poll.hear(peer, Poll.VOTE_LIFETIME.toNanos(), 0, FOLLOWER));
+        hear(THREE, Candidacy.VOTE_LIFETIME_NANOS, FOLLOWER);
 
-        assertThat(poll.fenceTerm()).isZero();
+        assertThat(poll.question(LATER).fenceTerm()).isZero();
         assertThat(poll.floor()).isEmpty();
     }
 
     @Test
     void aSilentLeaderIsFencedOffAndWhatItSentMeanwhileCounts() {
-        THREE.forEach(peer -> poll.hear(peer, LATER, 0, FOLLOWER));
-        assertThat(poll.fenceTerm()).isEqualTo(8);
+        hear(THREE, LATER, FOLLOWER);
+        assertThat(poll.question(LATER).fenceTerm()).isEqualTo(8);
 
-        poll.hear("b", LATER, 8, new Testimony(7, new Position(7, 101), false));
-        poll.hear("c", LATER, 8, FOLLOWER);
+        hear(List.of("b"), LATER, new Testimony(8, new Position(7, 101), false));
+        hear(List.of("c", "d", "b", "c"), LATER, new Testimony(8, LAST, false));
         assertThat(poll.floor()).isEmpty();
-        poll.hear("d", LATER, 8, FOLLOWER);
+        hear(List.of("d"), LATER, new Testimony(8, LAST, false));
 
-        assertThat(poll.floor()).contains(new Floor(7, new Position(7, 101)));
+        assertThat(poll.floor()).contains(new Floor(8, new Position(7, 101)));
     }
 
     @Test
     void aLeaderThatAnswersIsLeftInOffice() {
-        THREE.forEach(peer -> poll.hear(peer, LATER, 0, new Testimony(7, LAST, peer.equals("b"))));
+        hear(List.of("b"), LATER, new Testimony(7, LAST, true));
+        hear(List.of("c", "d"), LATER, FOLLOWER);
 
-        assertThat(poll.fenceTerm()).isEqualTo(7);
+        assertThat(poll.question(LATER).fenceTerm()).isEqualTo(7);
     }
 
     @Test
     void twoOfFourPeersAreNeverEnough() {
-        poll.hear("b", LATER, 0, new Testimony(7, LAST, true));
-        poll.hear("c", LATER, 0, FOLLOWER);
+        hear(List.of("b"), LATER, new Testimony(7, LAST, true));
+        hear(List.of("c"), LATER, FOLLOWER);
 
-        assertThat(poll.fenceTerm()).isZero();
+        assertThat(poll.question(LATER).fenceTerm()).isZero();
         assertThat(poll.floor()).isEmpty();
     }
 }
