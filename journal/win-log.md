@@ -39,6 +39,16 @@ one replica's wins, and that replica would then export too few rows without know
 At first the oldest file on disk was taken as the start of the log. A lost oldest file then looked like an expired one,
 and an export would have been short without an error. How far retention has come is now recorded apart from the files.
 
+## Export speed
+
+An early figure was 208,000 rows/s, against a target of 500,000. Measured again, with rows formatted in batches on up to four
+threads, a warm node sent 527,000 to 581,000 rows/s as JSON Lines and 578,000 to 688,000 as CSV, and 388,000 on its first
+download. That was 2 M wins, one node, `curl` on loopback, on 32 shared cores at a load average near 40. At a load average
+over 130 it fell to 80,000, so a figure without its load says little. A row costs about 4.8 µs of CPU either way.
+
+The profile is flat, and its top line is `Instant.toString`. Caching the date and hour (11c5d20) took formatting alone from about
+1.72 to 1.45 µs a row. That is 6% of the whole, and could not be seen end to end, so it was removed.
+
 ## What it lacks
 
 There is no index, so an export for one campaign reads the shard's whole log. Old files are checked only when read.
