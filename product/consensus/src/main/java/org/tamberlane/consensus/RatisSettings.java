@@ -9,7 +9,9 @@ final class RatisSettings {
     private static final Map<String, String> VALUES = Map.ofEntries(
             // Replicas are up to 150 ms apart, so many appends must be in flight.
             Map.entry("raft.grpc.server.leader.outstanding.appends.max", "128"),
-            Map.entry("raft.grpc.flow.control.window", "8MB"),
+            Map.entry("raft.grpc.flow.control.window", "32MB"),
+            // Heartbeats wait while an append is being sent, so one must not take long.
+            Map.entry("raft.server.log.appender.buffer.element-limit", "16"),
             Map.entry("raft.server.log.appender.wait-time.min", "5ms"),
             Map.entry("raft.server.rpc.timeout.min", "600ms"),
             Map.entry("raft.server.rpc.timeout.max", "900ms"),

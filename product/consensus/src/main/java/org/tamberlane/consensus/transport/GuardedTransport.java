@@ -15,6 +15,7 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -80,7 +81,16 @@ public final class GuardedTransport implements ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        return new RewindingAppender(server, leader, follower);
+        Pipeline pipeline = new Pipeline();
+        LeaderState watched = intercept(LeaderState.class, (method, arguments) -> {
+            if (arguments.length == 2
+                    && arguments[1] instanceof AppendEntriesReplyProto reply
+                    && !reply.getIsHearbeat()) {
+                pipeline.onAnswered(reply.getServerReply().getCallId(), System.nanoTime());
+            }
+            return method.invoke(leader, arguments);
+        });
+        return new RewindingAppender(server, watched, follower, pipeline);
     }
 
     @Override
