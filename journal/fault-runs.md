@@ -79,3 +79,12 @@ The audit also found **215 late bids** of 1.55 M. The five that it lists came fr
 way, and took about 105 ms. The generator was on another machine, behind a tunnel. In a second run without faults there were no late
 bids, but 1% of bare UDP round trips on that path took more than the 10 ms allowance. So a stall of that network is the likely
 cause. It is not proven, and the run predates the fix to the accept loop. Later runs put generators beside their bidders.
+
+## One late response that the bidder could not have stopped
+
+In one full run of the suite, with the 32 virtual processors oversubscribed sixfold, one response with two bids took 100.6 ms. It was one
+in about 720,000 bids, and the guard was on. The guard's check and send are one system call, so this needs the processor
+itself to stop inside that call, or the one that carries the timer. To see whether that happens, a real-time thread on each
+processor slept 5 ms at a time for 45 s. Single processors stood still 11 times, for 30 to 134 ms. So the host does pause
+them, and that is the likely cause, though no probe was running at the moment itself. Nothing inside the machine can
+prevent it. The test was left as it is, and can fail this way again on a crowded host.
