@@ -34,6 +34,8 @@ first guess was a bidder thread that had lost its processor inside the guarded s
 arrived in reverse order, 10 µs apart, as when a dying process's sockets are closed. Linux merges a FIN into unread data and
 overwrites its receive time. A probe confirmed it: bytes sent at 0 ms and closed at 300 ms were stamped 311 ms, and
 0.05 ms without the close. It needs the generator to stall across the kill. Such an answer's time is unknown, so it now counts as undecided.
+The independent check found that this also excused a truly slow answer before a close. The wait until the generator's last
+poll now counts against it.
 
 **Late bids on new connections.** In the full-disk run, before any fault, 23 bids were late; those examined took 86 to 92 ms
 with 80 ms allowed. The guard was on, and the exchange was still opening its connections. One bidder gave no-bids
@@ -64,7 +66,8 @@ Seed 4711. No run overspent, or lost or doubled an acknowledged win.
 | Full disk | 78,985 | 15,365 | **23** | 1.2 s | 318.7 s |
 | Wall clocks wrong by a day | 128,705 | 25,390 | 0 | 834 ms | 332.1 s |
 
-In the first five, load ran to the end. In the rest it stopped 50 s after the bulk pause.
+In the first five, load ran to the end. In the rest it stopped 50 s after the bulk pause, which could have hidden a wrong
+bid as money returned, so that shortcut has been removed.
 
 ## Power loss on separate machines
 

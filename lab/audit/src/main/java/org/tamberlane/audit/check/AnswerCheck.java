@@ -5,6 +5,9 @@ import org.tamberlane.audit.summary.Answers;
 
 /** Judges the timing and content of bids. */
 final class AnswerCheck {
+    /** With more undecided bids than one in this many, a run says too little about lateness. */
+    private static final int BIDS_PER_UNDECIDED = 100;
+
     private AnswerCheck() {}
 
     static List<Finding> findings(Answers answers) {
@@ -13,7 +16,7 @@ final class AnswerCheck {
                 Finding.of(
                         Rule.NO_LATE_BID,
                         answers.lateBids,
-                        answers.bids > answers.undecidedBids,
+                        answers.bids > BIDS_PER_UNDECIDED * answers.undecidedBids,
                         "%,d late of %,d bids%s; %.2f%% of %,d answers late or missing"
                                 .formatted(
                                         answers.lateBids.count,

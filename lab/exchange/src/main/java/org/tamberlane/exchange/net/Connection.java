@@ -85,9 +85,9 @@ final class Connection implements Sockets.Listener {
             }
             Call call = awaited.remove();
             if (kernelMicros - call.writtenMicros > SLOW_ANSWER_MICROS && sockets.peerHasClosed(fd)) {
-                // The kernel gives unread bytes the time of a FIN that follows them, so this answer may have been
-                // prompt.
-                call.writtenMicros = kernelMicros;
+                // The kernel gives unread bytes the time of a FIN that follows them, so this answer may have come
+                // at any time since the last poll. Only the wait until that poll is certain.
+                call.writtenMicros = kernelMicros - Math.max(0, sockets.drainedMicros() - call.writtenMicros);
             }
             call.answered(head.status(), bytes, head.bodyStart(), head.bodyEnd(), kernelMicros);
             pool.answered(this);

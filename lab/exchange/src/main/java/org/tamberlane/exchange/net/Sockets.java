@@ -51,6 +51,7 @@ public final class Sockets implements AutoCloseable {
     private final byte[] received = new byte[1 << 16];
     private final int[] events = new int[EVENTS_PER_POLL * EVENT_INTS];
     private final int epoll;
+    private long drainedMicros;
     private @Nullable Listener[] listeners = new Listener[1024];
 
     /** Hears of one socket. After {@link #closed} the socket is gone. */
@@ -126,6 +127,7 @@ public final class Sockets implements AutoCloseable {
 
     /** Tells listeners what has happened, without waiting, and returns whether more may be ready. */
     public boolean poll() {
+        long startMicros = WallClock.micros();
         int ready;
         try {
             ready = (int) Libc.EPOLL_WAIT.invokeExact(epoll, MemorySegment.ofArray(events), EVENTS_PER_POLL, 0);
@@ -146,7 +148,15 @@ public final class Sockets implements AutoCloseable {
                 receive(fd, listener);
             }
         }
+        if (ready >= 0 && ready < EVENTS_PER_POLL) {
+            drainedMicros = startMicros;
+        }
         return ready == EVENTS_PER_POLL;
+    }
+
+    /** All that had arrived by this time has been read. */
+    long drainedMicros() {
+        return drainedMicros;
     }
 
     /** Closes a socket and tells its listener. */

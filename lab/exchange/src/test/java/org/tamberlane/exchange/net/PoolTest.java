@@ -60,6 +60,20 @@ class PoolTest {
     }
 
     @Test
+    void aSlowAnswerIsNotExcusedByACloseThatFollowsIt() throws Exception {
+        connect(1);
+        Probe call = sent();
+        peer.getInputStream().readNBytes("GET / HTTP/1.1\r\n\r\n".length());
+        Thread.sleep(300);
+        sockets.poll();
+        reply(NO_CONTENT);
+        peer.close();
+        turnUntil(call::ended);
+
+        assertThat(call.endMicros - call.writtenMicros).isGreaterThanOrEqualTo(300_000);
+    }
+
+    @Test
     void aConnectionCarriesOneRequestAtATime() throws Exception {
         connect(1);
         Probe first = sent();

@@ -14,8 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.AdminApi;
@@ -50,8 +48,6 @@ final class FaultRun implements AutoCloseable {
     static final long SEED = Long.getLong("tamberlane.seed", 1);
     private static final int REQUESTS_PER_SECOND = Runtime.getRuntime().availableProcessors() < 4 ? 400 : 1000;
     private static final Duration WARM_UP = Duration.ofSeconds(8);
-    /** With a long window, late notices then drain while the money comes back. */
-    private static final Duration LOAD_AFTER_PAUSE = Duration.ofSeconds(50);
 
     private static final Duration RECOVERY = Duration.ofSeconds(8);
 
@@ -229,8 +225,7 @@ final class FaultRun implements AutoCloseable {
         List<String> campaigns = new Workload(exchange.part().workload())
                 .campaigns().stream().map(Campaign::id).toList();
         witness.pauseAll(campaigns);
-        CompletableFuture.delayedExecutor(LOAD_AFTER_PAUSE.toSeconds(), TimeUnit.SECONDS)
-                .execute(exchange::stop);
+
         AdminApi admin = Audit.adminApi(nodes.file());
         LocalDate today = LocalDate.now(ZoneOffset.UTC);
         Set<String> paused = Set.copyOf(campaigns);

@@ -68,8 +68,8 @@ final class FleetCheck {
                 });
         fleet.regions().stream()
                 .filter(region -> fleet.brokersIn(region.name()).size() == 1)
-                .forEach(region -> warnings.add(
-                        "brokers: " + region.name() + " has only one, so it stops bidding while that restarts"));
+                .forEach(region -> warnings.add("brokers: " + region.name()
+                        + " has only one, so its bidders depend on another region while that restarts"));
         return warnings;
     }
 
