@@ -1,0 +1,93 @@
+# An independent check of the promises
+
+## Problem
+
+The audit and the fault runs were written beside the product, and could share its blind spots. `lab/promise-check` was written
+from the requirements, the docs and `--help`, before any source had been read. It depends on no other module.
+
+## What is promised
+
+| | Promise | Checked by |
+|---|---|---|
+| 1 | No bid arrives after its deadline, also after a freeze or a wait in the accept queue | A run |
+| 2 | Wins plus open bids never exceed a daily or total budget, by the exchange's books or ours | A run |
+| 2 | The limit is the greater of the budget and charged plus held. Only bids from before a cut carry spend above it | A run |
+| 2 | A write-off comes only from a price above the bid, a win after a final loss, or a notice that reached no connected region in the window. A late win is charged if free money covers it | A run |
+| 3 | An acknowledged win is saved and charged once, in any region, on every replica, after an empty or old disk too | A run |
+| 3 | A win that got 503 is forwarded. One past the horizon gets 410, and a forged one 400 or 403 | A run |
+| 3 | `AUDIT`, test bids and loss reason 0 move no money. An unreadable price is charged at the bid | A run |
+| 3 | A read sees every win acknowledged before it. The win log sums to the spend | A run |
+| 4 | A lost node's money is free within the lease, 30 s and the window, and gets spent | A run |
+| 5 | A cut or pause holds in 2 s: from arrival, or from acknowledgement if bulk or leaderless. A cut-off region stops in 2 s | A run |
+| | Bid ids are unique. Every node comes back by itself when a fault ends | A run |
+| | The highest bid wins; floors, block lists, deals, currency, `exp`, flights and segments; the bid's fields; 400, 401, 413 | A probe, once |
+| | Versions and 412, errors that name the field, whole-file bulk checks, dry runs, export then import, the stop switch, resumed downloads, no key or token in logs | A probe, once |
+| | Midnight and time zones, wrong clocks, power loss, full or corrupt disks, backup, key rotation, pacing, speed, the 5-minute window | Not checked here |
+
+## Method
+
+[docs/promise-check.md](../docs/promise-check.md) has the workload and the faults. The choices:
+
+- **Every time is an interval.** The bid loop notes when a socket was last seen silent, and when its answer was read. Only the first can
+  make a bid late, and only the second can make it on time. The rest are undecided, and over 1% of those fails the run.
+- **Some campaigns win every bid at full price.** Lost bids hold money for about 20 s longer than the exchange can tell, which would hide a small
+  overspend. With these campaigns one bid too many shows, and so does money that never comes back.
+- **The old disk meets lagging peers.** A region with two replicas is cut off, the other three are killed, and one of them returns on an old copy.
+  That makes a majority which has not seen the last 7 s of wins.
+- **Outages are measured from outside**, as over 1 s with no win acknowledged anywhere.
+
+## Runs
+
+All shared 32 cores with other work. Every run is listed.
+
+| Seed | Shards | Product | Bids | Acknowledged wins | Result |
+|---|---|---|---|---|---|
+| 174866765 | 1 | 057dd6b | 119,867 | 12,463 | Void: the checker ran out of file descriptors in the third fault |
+| 886153651 | 1 | 3667ba7 | 333,012 | 96,056 | Every check held; 7 bids undecided |
+| 478729419 | 2 | a7bd92b | 310,788 | 88,727 | **Failed**: no late bid was seen, but 17,104 (5.5%) were undecided. Every other check held |
+| 869536609 | 1 | 1374dae | 254,352 | 71,939 | Every check held; 108 bids undecided. All 18 tight budgets were used to within 5% |
+
+In the void run, the JDK's HTTP client opened connections without bound, and 205,504 win notices got no answer. The run also failed on undecided
+bids and unspent budgets. Notices now use a bounded pool of plain sockets. In the second run only 8 campaigns came within 5% of their budgets, so the tight budgets were made smaller.
+
+The undecided bids of the third run all fell in its first 180 s, while the load average was over 100. In most, the checker's first look at the socket
+came after the deadline. The limit stays at 1%, so a run needs a machine that is not saturated. Kernel receive times would decide many more; they are not built.
+
+| Worst, in the complete runs | Second | Third | Fourth |
+|---|---|---|---|
+| Single cut, from arrival | 1,201 ms | 977 ms | 1,187 ms |
+| Bulk or leaderless cut, from acknowledgement | 930 ms | 157 ms | 723 ms |
+| The same, from arrival | 4,800 ms | 4,745 ms | 3,315 ms |
+| Last bid in a cut-off region | 1,305 ms | 1,274 ms | 1,337 ms |
+| Money still held, without ledger outages (50 s allowed) | 32.0 s | 32.0 s | 32.5 s |
+| The same, on the clock | 73.2 s | 73.1 s | 52.3 s |
+
+So promise 4 holds only with the exception that `docs/guarantees.md` states: a ledger outage adds its own length.
+
+## Differences from the docs
+
+The probe, on two shards, found no wrong answer. Apart from it:
+
+- `config check` warns that a region with one broker "stops bidding while that restarts". It does not. With a region's only broker frozen for about 10 s, or killed,
+  every region bid in every second, as `docs/guarantees.md` says. 8f0e9aa corrected the warning.
+
+## Changes to the fault tests
+
+The history of `lab/system-tests`, `lab/audit` and `lab/simulator` was read up to 5f2f78c, after the checker had first run. It shows only what was committed.
+No commit changes a seed, a rate or a promised time.
+
+| Commit | Change | After a failure | As strict as before |
+|---|---|---|---|
+| 8500e4e | "Plainly had free money" takes the lesser of the daily and total budgets | Yes | **Yes, for every true fault.** A spent total budget leaves no free money, so the old rule blamed correct write-offs. Other campaigns, and timely wins, are judged as before. Paused campaigns are no longer exempt, which is stricter |
+| 8500e4e | Recovery wait from 10 s to 8 s; a closing bulk pause, timed from its acknowledgement | Not known | Stricter. Single edits are timed as before |
+| 51c6664 | In `lab/exchange`, an answer slower than 50 ms is undecided if its peer has closed | Yes | **No.** The cause is real, but a truly late bid is excused too if a close follows it, as when a bidder drains or is killed. The audit also passes with any share of undecided bids short of all. Counting a bid as late when its socket was seen empty after the deadline would close most of the gap |
+| f8a2126 | Load stops 50 s after the closing pause | Committed with the report of a failed run; its stated reason is to let late notices drain | Yes with the 10 s window. **No with the 5-minute one**: the load ends before stranded money is released, so a wrong bid at that moment can't be seen |
+| b880b36 | A simulator stall is no longer a `Violation`; cover is checked by lease; a new fault | No | Stricter. A stall still fails `SimulationTest`, and no longer counts as catching a removed rule |
+| 9eccfd4 | The simulator uses the production pacer | No | Yes |
+| 5f2f78c | A faster lookup of a win's run | No | Yes |
+
+8f0e9aa mended both weaker changes, and its diff was read. The wait until the generator's last full poll now counts against a closed
+connection's answer, with a test; 1% undecided bids no longer hold; and the load runs to the end. The 5-minute-window results in
+[fault-runs.md](fault-runs.md) predate it.
+
+The free-money rule was weak before and after: it fires only where a campaign has bid under 1% of its budget. The promise check's own rule has the same limit, at 10%.
