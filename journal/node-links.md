@@ -38,6 +38,8 @@ processor's instructions only in code from the optimising compiler. On two cores
 
 Jazzer ran the message reader for 20 minutes (77.5 M inputs), checking that each input is refused as malformed or survives being encoded and read again. It found nothing. It did not drive the broker's logic with what it read.
 
+The status frame reader, on the same links, failed within seconds: it summed two counts under one name, the sum could overflow, and the next node then refused the frame as malformed. A repeated name is now refused at once. After that, 20 minutes (66.7 M inputs of up to 4 KB) found nothing.
+
 ## One certificate for all roles
 
 Links check that a certificate is from the fleet's authority, and not its host name or role. Bidders are unlisted and are reached through relays and tunnels, so names would

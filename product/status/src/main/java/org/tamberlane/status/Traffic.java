@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
+import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -83,8 +83,12 @@ public record Traffic(
     }
 
     private static <K extends Comparable<K>> SortedMap<K, Long> toMap(List<Map.Entry<K, Long>> entries) {
-        return entries.stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new));
+        SortedMap<K, Long> counts = new TreeMap<>();
+        entries.forEach(entry -> counts.put(entry.getKey(), entry.getValue()));
+        if (counts.size() < entries.size()) {
+            throw new MalformedException("a count is listed twice");
+        }
+        return counts;
     }
 
     private static <K extends Comparable<K>> SortedMap<K, Long> sum(Map<K, Long> some, Map<K, Long> others) {
