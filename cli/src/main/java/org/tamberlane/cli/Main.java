@@ -42,6 +42,7 @@ public final class Main {
                 .toList();
         CommandLine root = new CommandLine(new Main());
         (named.isEmpty() ? all : named).forEach(provider -> root.addSubcommand(provider.get()));
+        root.addSubcommand(helpCommand());
         addHelp(root);
         return root.registerConverter(Duration.class, Main::duration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -53,6 +54,16 @@ public final class Main {
 
     private static String nameOf(ServiceLoader.Provider<Subcommand> provider) {
         return provider.type().getAnnotation(Command.class).name();
+    }
+
+    private static CommandLine helpCommand() {
+        var help = new CommandLine(new CommandLine.HelpCommand());
+        help.getCommandSpec()
+                .usageMessage()
+                .header(new String[0])
+                .synopsisHeading("Usage: ")
+                .description("Shows a command's help.");
+        return help;
     }
 
     private static void addHelp(CommandLine command) {

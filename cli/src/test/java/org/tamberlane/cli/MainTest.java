@@ -22,8 +22,14 @@ class MainTest {
     }
 
     @Test
+    void helpIsAlsoACommand() {
+        assertThat(run("help")).isEqualTo(run("--help"));
+        assertThat(run("help spend")).isEqualTo(run("spend --help"));
+    }
+
+    @Test
     void aUsersErrorIsOneLine() {
-        assertThat(run("config check absent.yaml")).isEqualTo("1 tamberlane: cannot read absent.yaml\n");
+        assertThat(run("config check absent.yaml")).isEqualTo("1 tamberlane: there is no file absent.yaml\n");
     }
 
     @Test

@@ -97,6 +97,13 @@ class CampaignJsonTest {
     }
 
     @Test
+    void textThatIsCutOffSaysSo() {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> Json.parseObject("{"))
+                .withMessage("the text is not valid JSON at character 1: it ends too soon");
+    }
+
+    @Test
     void aListHoldsAHundredThousandEntriesAndNoMore() {
         ObjectNode json = Samples.everyField();
         var blocked = json.withObjectProperty("targeting").putArray("blocked_properties");

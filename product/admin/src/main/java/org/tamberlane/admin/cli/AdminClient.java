@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.AdminOptions;
@@ -101,6 +102,9 @@ public final class AdminClient {
                     throw new UserError(reason);
                 }
                 failures.add(url + ": " + reason);
+            } catch (SSLHandshakeException e) {
+                failures.add(url + ": " + e.getMessage()
+                        + "\n  If a private authority signed its certificate, pass --ca-file.");
             } catch (IOException e) {
                 failures.add(url + ": " + e);
             }

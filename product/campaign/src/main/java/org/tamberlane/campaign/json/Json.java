@@ -34,7 +34,11 @@ public final class Json {
         } catch (JsonProcessingException e) {
             JsonLocation at = e.getLocation();
             String where = at == null ? "" : " at character " + at.getCharOffset();
-            throw invalid(field, "is not valid JSON" + where + ": " + e.getOriginalMessage());
+            // Jackson's own words for an early end name its settings, which mean nothing to a user.
+            String cause = e.getOriginalMessage().startsWith("Unexpected end-of-input")
+                    ? "it ends too soon"
+                    : e.getOriginalMessage();
+            throw invalid(field, "is not valid JSON" + where + ": " + cause);
         } catch (NumberFormatException e) {
             throw invalid(field, "holds a number that is out of range");
         }

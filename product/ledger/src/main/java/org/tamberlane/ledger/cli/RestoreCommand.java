@@ -43,7 +43,7 @@ public final class RestoreCommand implements Callable<Integer> {
                         """
                 %s is ready to found a cluster from %s.
                 Lost: every win and edit from %s to %s. Budgets will look that much less spent.
-                Bidding will be stopped until you switch it on with PUT /v1/bidding.
+                Bidding will be stopped until you run: tamberlane bidding start
                 """,
                         options.name(), file, manifest.takenAt(), Instant.now().truncatedTo(ChronoUnit.MILLIS));
         return 0;

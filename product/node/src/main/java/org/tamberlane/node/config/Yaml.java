@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.tamberlane.command.UserError;
@@ -28,6 +29,8 @@ public final class Yaml {
         } catch (JacksonException e) {
             throw new UserError(
                     file + " is not valid YAML: " + e.getOriginalMessage().strip(), e);
+        } catch (NoSuchFileException e) {
+            throw new UserError("there is no file " + file, e);
         } catch (IOException e) {
             throw new UserError("cannot read " + file, e);
         }
