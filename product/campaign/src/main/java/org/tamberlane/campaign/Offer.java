@@ -42,9 +42,4 @@ public record Offer(
     public long bidCostNanos() {
         return bidCpm.nanos() / 1000;
     }
-
-    public boolean inFlight(long epochMillis) {
-        return (startTime == null || epochMillis >= startTime.toEpochMilli())
-                && (endTime == null || epochMillis < endTime.toEpochMilli());
-    }
 }

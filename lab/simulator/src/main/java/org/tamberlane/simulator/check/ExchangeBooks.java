@@ -16,9 +16,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
-import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.Day;
-import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -115,7 +112,7 @@ public final class ExchangeBooks implements Observer {
         checkRecent(campaign.active.millisSinceItAllowed(1, now), id, "status");
         checkRecent(bidding.get(bid.shard()).millisSinceItAllowed(1, now), id, "stop switch");
         checkRecent(Math.max(0, now - day.endedMillis), id, "date");
-        checkCovered(campaign, bid.day(), world.shardOf(id).books());
+        LedgerChecks.checkCovered(campaign, bid.day(), world.shardOf(id).books());
     }
 
     @Override
@@ -149,7 +146,7 @@ public final class ExchangeBooks implements Observer {
         }
         for (CampaignModel campaign : campaigns.values()) {
             if (campaign.shard == shard) {
-                compare(campaign, books, now);
+                LedgerChecks.compare(campaign, books, now, tally);
             }
         }
     }
@@ -234,27 +231,6 @@ public final class ExchangeBooks implements Observer {
         tally.add(Figure.WINS_AFTER_WINDOW, row.timing() == WinRow.Timing.AFTER_WINDOW ? 1 : 0);
     }
 
-    private void compare(CampaignModel campaign, Books books, long now) {
-        CampaignBook book = campaign.book(books);
-        int daysBefore = campaign.days.size();
-        campaign.enter(book.today().epochDay(), now);
-        tally.add(Figure.MIDNIGHTS, daysBefore > 0 ? campaign.days.size() - daysBefore : 0);
-        for (Day booked : book.recentDays()) {
-            DayModel day = campaign.day(booked.epochDay());
-            if (booked.chargedNanos() != day.chargedNanos) {
-                throw new Violation(
-                        "%s is charged %d, but its wins come to %d",
-                        campaign.id, booked.chargedNanos(), day.chargedNanos);
-            }
-            checkNoRise(campaign, day.ledgerCommittedNanos, booked.committedNanos(), day.budget);
-            day.ledgerCommittedNanos = booked.committedNanos();
-            day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
-            checkCovered(campaign, booked.epochDay(), books);
-        }
-        checkNoRise(campaign, campaign.ledgerCommittedNanos, book.lifetimeCommittedNanos(), campaign.total);
-        campaign.ledgerCommittedNanos = book.lifetimeCommittedNanos();
-    }
-
     private void checkRecent(long sinceAllowedMillis, String campaign, String rule) {
         if (sinceAllowedMillis == Long.MAX_VALUE) {
             throw new Violation("%s sent a bid that its %s never allowed", campaign, rule);
@@ -263,33 +239,6 @@ public final class ExchangeBooks implements Observer {
             throw new Violation("%s sent a bid %d ms after its %s last allowed it", campaign, sinceAllowedMillis, rule);
         }
         tally.add(Figure.WORST_CUT_MILLIS, sinceAllowedMillis);
-    }
-
-    private static void checkCovered(CampaignModel campaign, int epochDay, Books books) {
-        DayModel day = campaign.day(epochDay);
-        day.atRiskNanosByLease.forEach((lease, atRisk) -> {
-            long leaseHolds = 0;
-            for (LedgerAccount account : campaign.book(books).accounts()) {
-                leaseHolds +=
-                        account.lease().id() == lease && account.day().epochDay() == epochDay ? account.heldNanos() : 0;
-            }
-            if (leaseHolds < atRisk) {
-                throw new Violation(
-                        "%s has bids of %d open under lease %d, which holds %d",
-                        campaign.id, atRisk, lease, leaseHolds);
-            }
-        });
-        long held = day.ledgerCommittedNanos - day.chargedNanos;
-        if (held < day.atRiskNanos) {
-            throw new Violation("%s has bids of %d open, but the ledger holds %d", campaign.id, day.atRiskNanos, held);
-        }
-    }
-
-    private static void checkNoRise(CampaignModel campaign, long beforeNanos, long nanos, Limit limit) {
-        if (nanos > Math.max(beforeNanos, limit.nanos())) {
-            throw new Violation(
-                    "%s's charged plus held rose to %d, over a budget of %d", campaign.id, nanos, limit.nanos());
-        }
     }
 
     private boolean isInWindow(Entry entry) {

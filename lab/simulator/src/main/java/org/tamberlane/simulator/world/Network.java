@@ -59,10 +59,6 @@ public final class Network {
         weather = Weather.CALM;
     }
 
-    public long messagesSent() {
-        return sent;
-    }
-
     long oneWayNanos(Node from, Node to) {
         return oneWayNanos[from.region()][to.region()];
     }

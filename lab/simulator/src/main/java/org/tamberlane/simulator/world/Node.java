@@ -42,10 +42,6 @@ public abstract class Node {
         return "region-" + region;
     }
 
-    public final boolean isUp() {
-        return up;
-    }
-
     public final boolean isRunning() {
         return up && !frozen;
     }
