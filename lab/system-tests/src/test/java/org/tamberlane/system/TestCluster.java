@@ -1,5 +1,7 @@
 package org.tamberlane.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -78,9 +80,27 @@ public final class TestCluster implements AutoCloseable {
 
     public Output tamberlane(Map<String, String> environment, String... arguments)
             throws IOException, InterruptedException {
+        List<String> withDir = new ArrayList<>(List.of(arguments));
+        withDir.addAll(List.of("--dir", nodes.dir().toString()));
+        return run(environment, withDir);
+    }
+
+    /** As {@link #tamberlane(String...)}, for a command that must exit 0. */
+    public String succeed(String... arguments) throws IOException, InterruptedException {
+        Output output = tamberlane(arguments);
+        assertThat(output.exitCode()).as(output.text()).isZero();
+        return output.text();
+    }
+
+    /** Runs {@code bin/tamberlane} with these arguments alone. */
+    public static Output run(String... arguments) throws IOException, InterruptedException {
+        return run(Map.of(), List.of(arguments));
+    }
+
+    private static Output run(Map<String, String> environment, List<String> arguments)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("../../bin/tamberlane"));
-        command.addAll(List.of(arguments));
-        command.addAll(List.of("--dir", nodes.dir().toString()));
+        command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("TAMBERLANE_CLASSPATH", System.getProperty("java.class.path"));

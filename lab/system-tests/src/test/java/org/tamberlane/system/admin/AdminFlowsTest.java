@@ -3,23 +3,22 @@ package org.tamberlane.system.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
-/** A campaign's life on real processes, as its manager, finance and the engineer on call see it. */
+/** A campaign's life on real processes, as its manager, an exchange, finance and the engineer on call see it. */
 class AdminFlowsTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIME_TO_TAKE_HOLD = Duration.ofSeconds(2);
@@ -29,9 +28,6 @@ class AdminFlowsTest {
     private static final String REQUEST = """
             {"id": "r", "tmax": 5000, "imp": [{"id": "1", "banner": {"w": 300, "h": 250}}], "site": {"domain": "a.example"}}""";
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
     @TempDir
     Path dir;
 
@@ -40,18 +36,21 @@ class AdminFlowsTest {
     @Test
     void aCampaignIsImportedEditedStoppedAndAccountedFor() throws Exception {
         try (var started = TestCluster.up(
-                "admin-flows", TestCluster.spec().regions(1).rtt("0").shards(2))) {
+                "admin-flows", TestCluster.spec().regions(1).rtt("0").shards(2).exchanges(NewExchange.settings(dir)))) {
             cluster = started;
             assertThat(importFile(CAMPAIGN).text()).isEqualTo("1 created, 0 updated, 0 unchanged.\n");
             editInASpreadsheet();
             financeSeesEachWinOnce();
             theFunnelAndTheFleetShowWhatHappened();
             theStopSwitchStopsBidsButNotWins();
+            aNewExchangeIsChargedItsClearingPrices();
+            everyReportSumsToTheWinLog();
+            theConsoleFindsACampaign();
         }
     }
 
     private void editInASpreadsheet() throws Exception {
-        String monday = succeed("campaigns", "export", "--format", "csv");
+        String monday = cluster.succeed("campaigns", "export", "--format", "csv");
         assertThat(monday).contains("sale,1,'=acme,active,500.00,,2.50,asap");
         String edited = "\uFEFFSpring plan\r\n"
                 + monday.replace("500.00", "\"$1,200.00\"").replace("\n", "\r\n");
@@ -73,9 +72,9 @@ class AdminFlowsTest {
 
     private void financeSeesEachWinOnce() throws Exception {
         JsonNode first = awaitBid();
-        win(first, "2.00");
-        win(first, "2.00");
-        win(awaitBid(), "3.00");
+        Http.win(first, "2.00");
+        Http.win(first, "2.00");
+        Http.win(awaitBid(), "3.00");
 
         List<JsonNode> wins = read("/v1/wins");
         assertThat(wins)
@@ -85,7 +84,7 @@ class AdminFlowsTest {
         assertThat(wins.getFirst().get("bid_id")).isEqualTo(first.get("id"));
         assertThat(read("/v1/wins?after=" + wins.getFirst().get("cursor").asText()))
                 .containsExactly(wins.getLast());
-        assertThat(succeed("spend", "--from", "2020-01-01", "--group-by", "exchange"))
+        assertThat(cluster.succeed("spend", "--from", "2020-01-01", "--group-by", "exchange"))
                 .containsPattern("TOTAL +0.0045 +0.0005 +2\n");
     }
 
@@ -114,7 +113,8 @@ class AdminFlowsTest {
 
     private void theStopSwitchStopsBidsButNotWins() throws Exception {
         JsonNode beforeStop = awaitBid();
-        assertThat(succeed("bidding", "stop", "--exchange", "default")).contains("Stopped for exchange default.");
+        assertThat(cluster.succeed("bidding", "stop", "--exchange", "default"))
+                .contains("Stopped for exchange default.");
         Thread.sleep(TIME_TO_TAKE_HOLD);
         for (int i = 0; i < 20; i++) {
             assertThat(bid("default")).isEmpty();
@@ -123,9 +123,52 @@ class AdminFlowsTest {
                 "a bid on the other exchange",
                 PATIENCE,
                 () -> bid("final-losses").isPresent());
-        win(beforeStop, "1");
-        assertThat(succeed("bidding", "start", "--exchange", "default")).isEqualTo("Bidding is on.\n");
+        Http.win(beforeStop, "1");
+        assertThat(cluster.succeed("bidding", "start", "--exchange", "default")).isEqualTo("Bidding is on.\n");
         awaitBid();
+    }
+
+    private void aNewExchangeIsChargedItsClearingPrices() throws Exception {
+        assertThat(importFile(NewExchange.campaigns()).text()).endsWith("5 created, 0 updated, 0 unchanged.\n");
+        var exchange = new NewExchange(bidUrl(NewExchange.NAME));
+        exchange.winsEveryFormat();
+        exchange.winsWhatNeverCharges();
+        exchange.sendsGzipInChunksAfterExpect();
+        exchange.getsAStatusForEachMistake();
+        assertThat(read("/v1/wins?exchange=" + NewExchange.NAME))
+                .extracting(win ->
+                        win.get("campaign").asText() + " " + win.get("cost").asText())
+                .containsExactlyInAnyOrder("video 0.002", "audio 0.005", "native 0.002", "deal 0.002", "listed 0.002");
+    }
+
+    private void everyReportSumsToTheWinLog() throws Exception {
+        List<JsonNode> wins = read("/v1/wins");
+        for (String grouping : List.of("", "&group_by=day", "&group_by=advertiser", "&group_by=exchange")) {
+            List<JsonNode> report = read("/v1/spend?from=2020-01-01" + grouping);
+            for (String column : List.of("charged", "written_off")) {
+                assertThat(sum(report, column)).isPositive().isEqualByComparingTo(sum(wins, column));
+            }
+            assertThat(sum(report, "wins")).isEqualByComparingTo(BigDecimal.valueOf(wins.size()));
+        }
+    }
+
+    private void theConsoleFindsACampaign() throws Exception {
+        String console = cluster.nodes().file().withRole("ledger").getLast().adminUrl();
+        assertThat(Http.get(console + "/").body()).startsWith("<!doctype html>");
+        assertThat(read("/v1/campaign-search?q=acm").getFirst().toString())
+                .contains("\"sale\"")
+                .doesNotContain("beta");
+        assertThat(read("/v1/campaigns/sale/money")
+                        .getFirst()
+                        .get("charged_all_days")
+                        .asText())
+                .isEqualTo("0.0055");
+    }
+
+    private static BigDecimal sum(List<JsonNode> lines, String column) {
+        return lines.stream()
+                .map(line -> new BigDecimal(line.get(column).asText()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     private TestCluster.Output importFile(String content, String... options) throws Exception {
@@ -135,16 +178,10 @@ class AdminFlowsTest {
         return cluster.tamberlane(arguments.toArray(String[]::new));
     }
 
-    private String succeed(String... arguments) throws Exception {
-        TestCluster.Output output = cluster.tamberlane(arguments);
-        assertThat(output.exitCode()).as(output.text()).isZero();
-        return output.text();
-    }
-
     /** Reads at the last ledger node, whereas commands write at the first. */
     private List<JsonNode> read(String path) throws Exception {
         var file = cluster.nodes().file();
-        var response = send(HttpRequest.newBuilder(
+        var response = Http.send(HttpRequest.newBuilder(
                         URI.create(file.withRole("ledger").getLast().adminUrl() + path))
                 .header("Authorization", "Bearer " + file.adminToken()));
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
@@ -152,30 +189,14 @@ class AdminFlowsTest {
     }
 
     private JsonNode awaitBid() throws Exception {
-        var found = new AtomicReference<JsonNode>();
-        TestCluster.await("a bid", PATIENCE, () -> {
-            bid("default").ifPresent(found::set);
-            return found.get() != null;
-        });
-        return found.get();
+        return Http.awaitBid(bidUrl("default"), REQUEST);
     }
 
     private Optional<JsonNode> bid(String exchange) throws Exception {
-        String url =
-                cluster.nodes().file().withRole("bidder").getFirst().bidUrls().get(exchange);
-        var response = send(HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(REQUEST)));
-        assertThat(response.statusCode()).isIn(200, 204);
-        return response.statusCode() == 204
-                ? Optional.empty()
-                : Optional.of(Json.parse(response.body(), "").at("/seatbid/0/bid/0"));
+        return Http.bid(bidUrl(exchange), REQUEST);
     }
 
-    private void win(JsonNode bid, String cpm) throws Exception {
-        var notice = HttpRequest.newBuilder(URI.create(bid.get("burl").asText().replace("${AUCTION_PRICE}", cpm)));
-        TestCluster.await("the win to be saved", PATIENCE, () -> send(notice).statusCode() == 204);
-    }
-
-    private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
-        return http.send(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString());
+    private String bidUrl(String exchange) {
+        return cluster.nodes().file().withRole("bidder").getFirst().bidUrls().get(exchange);
     }
 }

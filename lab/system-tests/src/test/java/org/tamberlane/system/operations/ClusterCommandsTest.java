@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.cluster.LocalCluster;
 import org.tamberlane.exchange.campaigns.AdminClient;
+import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
 class ClusterCommandsTest {

@@ -41,6 +41,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.TlsFiles;
 import org.tamberlane.node.config.Yaml;
 import org.tamberlane.node.setup.Credentials;
+import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
 /** The runbook's rotations, and who is kept out, on one running cluster. */
@@ -173,14 +174,8 @@ class CredentialsTest {
 
     /** Has the first bidder bid, and addresses the win to the second. */
     private static String winUrl() throws Exception {
-        List<String> body = new ArrayList<>();
-        TestCluster.await("a bid", PATIENCE, () -> {
-            HttpResponse<String> response =
-                    Http.post(bidders.getFirst().bidUrls().get("default"), REQUEST);
-            return response.statusCode() == 200 && body.add(response.body());
-        });
-        URI burl = URI.create(JSON.readTree(body.getFirst())
-                .at("/seatbid/0/bid/0/burl")
+        URI burl = URI.create(Http.awaitBid(bidders.getFirst().bidUrls().get("default"), REQUEST)
+                .get("burl")
                 .asText()
                 .replace("${AUCTION_PRICE}", "1"));
         return burl.toString()

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.node.config.Yaml;
+import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
 class MonitoringTest {
