@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.wallet.Slice;
 
@@ -40,6 +41,23 @@ class LeasingTest {
 
         assertThat(rig.wallet.isClosed()).isTrue();
         assertThat(rig.usedNanos).isEqualTo(9_001 * BID);
+    }
+
+    @Test
+    void aBrokerOpensOnlyAsManyLeasesAsItHasTimeToFill() {
+        rig.listMore(40_000);
+        rig.run(15_000);
+        Broker broker = rig.brokers.get("b");
+        int before = broker.bidderLeases();
+
+        for (int nonce = 0; nonce < 600; nonce++) {
+            broker.fromBidder("crowd", new Message.Open(0, nonce, "crowd", "here"), rig.nowNanos);
+        }
+        assertThat(broker.bidderLeases() - before).isEqualTo(10);
+
+        rig.run(500);
+        broker.fromBidder("crowd", new Message.Open(0, 600, "crowd", "here"), rig.nowNanos);
+        assertThat(broker.bidderLeases() - before).isEqualTo(11);
     }
 
     @Test

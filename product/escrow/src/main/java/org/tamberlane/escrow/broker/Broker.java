@@ -11,6 +11,7 @@ import org.tamberlane.escrow.message.Outbox;
  * that thread's monotonic clock.
  */
 public final class Broker {
+    private final Admission admission;
     private final List<ShardBroker> shards;
 
     /** Peers are named by the caller: a ledger node by its name, a bidder by anything that finds its link. */
@@ -22,8 +23,10 @@ public final class Broker {
             Outbox toBidders,
             RandomGenerator random,
             long nowNanos) {
+        this.admission = new Admission(nowNanos);
         this.shards = IntStream.range(0, shards)
-                .mapToObj(shard -> new ShardBroker(shard, name, region, toLedger, toBidders, random, nowNanos))
+                .mapToObj(
+                        shard -> new ShardBroker(shard, name, region, toLedger, toBidders, admission, random, nowNanos))
                 .toList();
     }
 
@@ -40,6 +43,7 @@ public final class Broker {
     }
 
     public void tick(long nowNanos) {
+        admission.tick(nowNanos);
         shards.forEach(shard -> shard.tick(nowNanos));
     }
 

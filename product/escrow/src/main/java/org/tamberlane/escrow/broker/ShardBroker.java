@@ -38,6 +38,7 @@ final class ShardBroker {
     private final String region;
     private final Outbox toLedger;
     private final Outbox toBidders;
+    private final Admission admission;
     private final RandomGenerator random;
     private final Feed<Listing> listings = new Feed<>();
     private final Feed<Definition> definitions = new Feed<>();
@@ -60,6 +61,7 @@ final class ShardBroker {
             String region,
             Outbox toLedger,
             Outbox toBidders,
+            Admission admission,
             RandomGenerator random,
             long nowNanos) {
         this.shard = shard;
@@ -67,6 +69,7 @@ final class ShardBroker {
         this.region = region;
         this.toLedger = toLedger;
         this.toBidders = toBidders;
+        this.admission = admission;
         this.random = random;
         this.definitionReader = new DefinitionReader(shard, nowNanos);
         this.notices = new NoticeRelay(shard, toLedger, toBidders, random.nextLong());
@@ -103,9 +106,12 @@ final class ShardBroker {
     void fromBidder(String bidder, Message message, long nowNanos) {
         switch (message) {
             case Open open
-            when treasury != null && isReady(nowNanos) ->
+            when treasury != null
+                    && isReady(nowNanos)
+                    && admission.admit(listings.all().size(), nowNanos) ->
                 toBidders.send(bidder, new Opened(shard, open.nonce(), treasury.openBidderLease(nowNanos)));
             case Renewal renewal -> {
+                admission.count(renewal.reports().size(), nowNanos);
                 Message answer = treasury == null
                         ? new Ended(shard, renewal.lease())
                         : treasury.answer(renewal, draining, nowNanos);

@@ -16,7 +16,7 @@ final class Purse extends Holder<Slice> {
     private static final long REVIEW_NANOS = 500 * Terms.NANOS_PER_MILLI;
 
     /** A few milliseconds of a broker's time, so that it keeps every permit going while many bidders fill a purse. */
-    private static final int MOST_REPORTS = 2_000;
+    private static final int MOST_REPORTS = 1_000;
 
     private record Review(Slice slice, long dueNanos) {}
 
