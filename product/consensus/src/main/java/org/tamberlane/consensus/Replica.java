@@ -100,7 +100,7 @@ public final class Replica<R> implements Closeable {
      */
     public static void seed(Path directory, int shard, long term, ReplicatedState.Snapshot state) throws IOException {
         ShardFolder folder = new ShardFolder(directory, shard);
-        folder.format();
+        folder.format(term);
         SnapshotFiles snapshots = new SnapshotFiles(folder);
         snapshots.publish(TermIndex.valueOf(term, SEED_INDEX), snapshots.write(state));
     }

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.SizeInBytes;
 import org.tamberlane.consensus.gate.Gate;
 
@@ -49,14 +50,18 @@ public final class ShardFolder implements Gate.Disk {
         return root.resolve("snapshot.unfinished");
     }
 
-    /** Lays out an empty log. Ratis would otherwise do so at the first start, and delete any snapshot. */
-    public void format() throws IOException {
+    /**
+     * Lays out an empty log whose elections start after {@code term}. Ratis would otherwise lay one out at the first
+     * start, from term 0, and delete any snapshot.
+     */
+    public void format(long term) throws IOException {
         try (RaftStorage storage = RaftStorage.newBuilder()
                 .setDirectory(root.toFile())
                 .setOption(RaftStorage.StartupOption.FORMAT)
                 .setStorageFreeSpaceMin(SizeInBytes.ZERO)
                 .build()) {
             storage.initialize();
+            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
         }
         Durable.syncTree(root);
     }
