@@ -15,6 +15,8 @@ final class Appetite {
      */
     static final int MISSES_TO_COUNT = 64;
 
+    private static final int SCARCE_MISSES_TO_COUNT = 4;
+
     /** How much larger than seen the demand is taken to be, when there were too many misses to count. */
     private static final int UNCOUNTED_FACTOR = 8;
 
@@ -56,7 +58,7 @@ final class Appetite {
             quietSinceNanos = nowNanos;
         }
         if (slice.unmetNanos() == 0) {
-            slice.countMisses(MISSES_TO_COUNT);
+            slice.countMisses(missesToCount(slice));
         }
     }
 
@@ -68,7 +70,7 @@ final class Appetite {
         long target = Math.max(bid, largeBidNanos) + flow + (flow > bid ? CHANCE_BIDS * bid : 0);
         if (holdsScarceMoney(slice) && nowNanos - quietSinceNanos > LEAST_IDLE_NANOS + IDLE_GAPS * usualGapNanos) {
             slice.giveBack(Long.MAX_VALUE);
-            slice.countMisses(MISSES_TO_COUNT);
+            slice.countMisses(missesToCount(slice));
             matched = false;
         } else if (slice.unspentNanos() > 2 * target) {
             slice.giveBack(slice.unspentNanos() - target);
@@ -108,6 +110,11 @@ final class Appetite {
         } else if (nowNanos - largeMissedNanos > LARGE_MEMORY_NANOS) {
             largeBidNanos = 0;
         }
+    }
+
+    /** Each miss costs a full match, and scarce money needs to know where there is demand more than how much. */
+    private static int missesToCount(Slice slice) {
+        return slice.listing().scarce() ? SCARCE_MISSES_TO_COUNT : MISSES_TO_COUNT;
     }
 
     private static boolean holdsScarceMoney(Slice slice) {
