@@ -43,4 +43,6 @@ two turns saw 64 requests. Without that, a lone request with a long `tmax` would
 **A limit of that rule.** It assumes that answering faster shortens the queue. A closed-loop client refills it at once, so when
 one pass over the busy connections takes over 35 ms, nearly everything is shed. `wrk` against one thread, on a machine
 oversubscribed eightfold: with 64 connections 99% of answers were bids, with 2,000 (a pass of 150 ms, past any usual deadline)
-0.3%, and with 64 again 98%. Open-loop load at 130% and 300% of capacity has not been measured.
+0.3%, and with 64 again 98%. Open-loop load agrees. At 130% of capacity the bidder made 11% more bids than at 100%. At 300% it could not even
+read and refuse all requests, so a pass over 5,000 connections took about 60 ms and bids fell to 2% of the peak. It was normal
+again a second after the end. Serving some fresh requests first would keep bids flowing there; that was not built.

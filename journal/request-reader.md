@@ -22,9 +22,12 @@ different ones from the default workload, each copied into one buffer first. The
 The byte cursor stays. Jackson alone would overrun the whole allowance. The commit messages say "a third" of Jackson's
 time, from the noisy JMH figure; 2.3 times faster is the better estimate.
 
-**Not measured end to end.** Four runs of `bench`, two for each cursor, were cut off before they reported, at load
-averages of 50 to 300 on 32 cores. At that load one wall-clock comparison even put the byte cursor behind (12.7 against
-10.6 µs), which is why the table has CPU time. Reverting `7b967a0` brings the switch back for a quiet machine.
+**End to end** the gain is smaller, and was measured only once. With `7b967a0` reverted on `1374dae`,
+`bench --one-bidder --rate 25000` on 16 quiet EPYC vCPUs put the bidders at 33% of the floor with Jackson and 36% with the byte
+cursor. That is the 9% that 5 µs in 60 predicts, but it is within the spread of such runs, and the raw figures were level
+(15,260 and 15,121 answers per CPU-second; the second run had a busier neighbour, and its floor was 10% lower). Three
+side-by-side runs on an overloaded Xeon had the request threads at 66 against 53, 62 against 56, and 64 against 105 µs; in the last,
+hardly any requests got through. So the case for the cursor rests on the table above and on its making no garbage.
 
 fastjson2 and dsl-json were not tried. Earlier timings had them at about half of Jackson's time, but with about 1 KB of
 garbage a request. The Jackson cursor also made a string for each value, which a tuned one might avoid.

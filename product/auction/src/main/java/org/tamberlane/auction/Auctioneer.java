@@ -28,7 +28,6 @@ import org.tamberlane.auction.rules.Opportunity;
  */
 public final class Auctioneer<T> {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
-    public static final int MAX_IMPS = Limits.IMPS;
 
     private final RequestReader reader = new RequestReader();
     private final BidRequest request = reader.request();

@@ -7,8 +7,8 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Lets a busy event loop take its requests a millisecond's worth at a time. Waking a thread costs more than serving a
- * request, so between turns the loop naps where no arrival can wake it.
+ * Lets a busy event loop take its requests a millisecond's worth at a time. Waking a thread can cost as much as
+ * serving a request, so between turns the loop naps where no arrival can wake it.
  *
  * <p>A loop that is behind never naps. Nor does one whose naps gather too few requests to save anything, or so many
  * that its clients may be running out of connections.

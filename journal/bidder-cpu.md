@@ -1,0 +1,58 @@
+# Where a bidder's CPU goes
+
+## The problem
+
+Timed in a loop, an auction takes 7–10 µs. In the first `bench` a bidder spent 55 µs a request, and the floor 25.
+
+A small C probe on the Xeon virtual machine explained the gap. A system call costs 89 ns, a cache miss 140–330 ns (700 ns
+across 256 MB without huge pages), and one sleep and wake-up 31 µs of CPU. So the plan to batch system calls through
+io_uring was a wrong guess, and was dropped unbuilt: there are about two a request, and entering the kernel is under 1% of
+the cost. What counts is memory touched, and wake-ups.
+
+After the first changes below, async-profiler showed a flat profile:
+
+| Share of the process | |
+|---|---|
+| Kernel, mostly loopback TCP, which runs the receiver's side inside the send | 33% |
+| Index and rules | 22% |
+| Reading JSON | 17% |
+| Netty, HTTP framing, routing, signing and metrics | 17% |
+| Other threads: leases, notices, compiler | 11% |
+
+## What was tried
+
+Unless it says otherwise, a row compares bidders that ran at the same time on a shared Xeon, each with two threads and its own
+generator at 20,000 or 25,000 requests a second. Figures are process CPU in µs a request. Differences under 10% are near the noise.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Serve sockets once a millisecond and sleep in between (`974f42c` has a switch) | 49.3, 53.8, 66.8 | 45.7, 45.2, 61.7 | Yes |
+| Every 2 ms instead | 43.6 | 42.6 | No |
+| That, plus a Bloom filter before the index's tables and shared arrays (`a9ffd7d`) | 56.4 | 52.3 | Yes |
+| G1 with huge pages in place of ZGC (flags only) | 54.7, 46.9, 43.9 | 45.7, 43.6, 44.4 | No |
+| Generational Shenandoah in place of ZGC (flags only) | 46.9 | 53.9 | No |
+| Count 4 misses, not 64, while a campaign's money is scarce | 61.7, 61.9, 57.3 | 57.8, 60.0, 50.7 | See below |
+
+**The millisecond** costs 0.9 ms of median latency, and gained far less than the price of a wake-up suggested. It gains nothing
+once a thread is saturated. One pair of runs on a quiet EPYC showed no gain either: 36% of the floor with it and without. It stays
+because it won every unsaturated side-by-side run on the Xeon. The floor does not do this, so it flatters that comparison by whatever it gains.
+
+**The collector.** G1 paused for 4–20 ms about once a second with a 32 MB young generation, which would break the latency
+target. Its lead shrank as the index touched less memory, and in the last run was gone. ZGC's heap gets huge pages only where
+`shmem_enabled` allows them, which it did on none of our machines. The flag is on for all three roles, and was not measured apart.
+
+**The index** also keeps a list's ranks apart from the rest of its entries, since most are passed over as unfunded, and takes each
+step of the look-up for all keys at once. Neither was measured apart.
+
+**Counted misses.** A slice that runs dry counts 64 more matches, to learn the demand. A counter in the auction showed up to
+7 refused reservations a request after a start, and up to 4 each time that lapsed money came back to the 12,000 nearly spent
+campaigns, against 0.02 otherwise. Those waves are our best guess at why a bidder at 90% of capacity has slow seconds.
+Counting 4 while money is scarce moved spend in `simulate-delivery` by at most 0.13 points, at 10 and at 600 bidders.
+The figures in docs/benchmarks.md were taken without it.
+
+## Still slow
+
+- A bulk edit of 40,000 campaigns stalls answers for two seconds when four bidders index it on the same 16 vCPUs, with p99 near 100 ms. Whether
+  the cause is the shared processors or the collector is not known.
+- A guarded send takes about 60% longer than a plain no-bid's, though it also carries more bytes.
+- The ledgers use about one core between them at any load, which is 40% of all CPU at 25,000 requests a second and 15% at 240,000.
