@@ -31,10 +31,6 @@ public final class Reports {
         return state.timeline().wallMillis();
     }
 
-    public int campaignCount() {
-        return state.campaigns().size();
-    }
-
     public Optional<Campaign> campaign(String id) {
         return book(id).map(CampaignBook::campaign);
     }
