@@ -91,3 +91,7 @@ itself to stop inside that call, or the one that carries the timer. To see wheth
 processor slept 5 ms at a time for 45 s. Single processors stood still 11 times, for 30 to 134 ms. So the host does pause
 them, and that is the likely cause, though no probe was running at the moment itself. Nothing inside the machine can
 prevent it. The test was left as it is, and can fail this way again on a crowded host.
+
+After the fixes to the accept loop, the exchange and the start-up gate, three of these ran again with the 5-minute window
+(`4552ebf`, seed 15824): every process killed, the full disk, and the old disk with lagging peers. All held, with no late bid
+in 440,883, 87,127 wins charged once, and money back in 318.3 s at worst.
