@@ -46,6 +46,7 @@ All shared 32 cores with other work. Every run is listed.
 | 886153651 | 1 | 3667ba7 | 333,012 | 96,056 | Every check held; 7 bids undecided |
 | 478729419 | 2 | a7bd92b | 310,788 | 88,727 | **Failed**: no late bid was seen, but 17,104 (5.5%) were undecided. Every other check held |
 | 869536609 | 1 | 1374dae | 254,352 | 71,939 | Every check held; 108 bids undecided. All 18 tight budgets were used to within 5% |
+| 376833121 | 2 | 00fab41 | 250,439 | 71,974 | Every check held; 89 bids undecided. The checker was unchanged, and the load average about 30 or less |
 
 In the void run, the JDK's HTTP client opened connections without bound, and 205,504 win notices got no answer. The run also failed on undecided
 bids and unspent budgets. Notices now use a bounded pool of plain sockets. In the second run only 8 campaigns came within 5% of their budgets, so the tight budgets were made smaller.
@@ -53,14 +54,14 @@ bids and unspent budgets. Notices now use a bounded pool of plain sockets. In th
 The undecided bids of the third run all fell in its first 180 s, while the load average was over 100. In most, the checker's first look at the socket
 came after the deadline. The limit stays at 1%, so a run needs a machine that is not saturated. Kernel receive times would decide many more; they are not built.
 
-| Worst, in the complete runs | Second | Third | Fourth |
-|---|---|---|---|
-| Single cut, from arrival | 1,201 ms | 977 ms | 1,187 ms |
-| Bulk or leaderless cut, from acknowledgement | 930 ms | 157 ms | 723 ms |
-| The same, from arrival | 4,800 ms | 4,745 ms | 3,315 ms |
-| Last bid in a cut-off region | 1,305 ms | 1,274 ms | 1,337 ms |
-| Money still held, without ledger outages (50 s allowed) | 32.0 s | 32.0 s | 32.5 s |
-| The same, on the clock | 73.2 s | 73.1 s | 52.3 s |
+| Worst, in the complete runs | Second | Third | Fourth | Fifth |
+|---|---|---|---|---|
+| Single cut, from arrival | 1,201 ms | 977 ms | 1,187 ms | 1,084 ms |
+| Bulk or leaderless cut, from acknowledgement | 930 ms | 157 ms | 723 ms | 868 ms |
+| The same, from arrival | 4,800 ms | 4,745 ms | 3,315 ms | 3,262 ms |
+| Last bid in a cut-off region | 1,305 ms | 1,274 ms | 1,337 ms | 1,367 ms |
+| Money still held, without ledger outages (50 s allowed) | 32.0 s | 32.0 s | 32.5 s | 33.7 s |
+| The same, on the clock | 73.2 s | 73.1 s | 52.3 s | 59.5 s |
 
 So promise 4 holds only with the exception that `docs/guarantees.md` states: a ledger outage adds its own length.
 
@@ -91,3 +92,17 @@ connection's answer, with a test; 1% undecided bids no longer hold; and the load
 [fault-runs.md](fault-runs.md) predate it.
 
 The free-money rule was weak before and after: it fires only where a campaign has bid under 1% of its budget. The promise check's own rule has the same limit, at 10%.
+
+### From 5f2f78c to 00fab41
+
+A second review, by a model that wrote none of the code, also covered `lab/promise-check`, the exchange's sockets and the consensus tests.
+No commit loosens a check, or changes an existing seed, rate or promised time.
+
+| Commit | Change | As strict as before |
+|---|---|---|
+| 8f0e9aa | A close no longer excuses the wait until the last full poll | Stricter. A late bid is still undecided if the generator made no full poll between its deadline and its arrival, and the close came before it was read |
+| 8f0e9aa | With 1% undecided bids, lateness is `not exercised` | Stricter. That fails a fault run, but `audit`, `bench` and `RollingRestartTest` fail on lateness only when it is violated. No test has a share between none and all |
+| 8f0e9aa | The load runs to the end | Yes: it undoes f8a2126 exactly |
+| c681ee0 | `GateTest` is rewritten for the new gate; `GateModelTest` is new | Stricter. All six cases keep their assertions, and a seventh is added. One expected floor moves from term 7 to 8, because witnesses now testify to their fence, and that case now demands a confirming round. Seven rules were removed in turn, and `GateTest` failed each time |
+| 9ccdc15 | The simulator's ledger checks move to their own file | Yes: the same conditions, called from the same places |
+| a7bd92b, 1374dae | The promise check and `PipelineTest` are added | New; neither has changed since |
