@@ -126,6 +126,17 @@ class LeasingTest {
     }
 
     @Test
+    void leasesThatWereNeverUsedExpireAllAtOnce() {
+        var broker = rig.brokers.get("b");
+        for (int nonce = 0; nonce < 5_000; nonce++) {
+            broker.fromBidder("deaf", new Message.Open(0, nonce, "deaf", "here"), rig.nowNanos);
+        }
+        assertThat(broker.bidderLeases()).isGreaterThanOrEqualTo(5_000);
+        rig.run(Terms.LEASE_MILLIS + 20);
+        assertThat(broker.bidderLeases()).isZero();
+    }
+
+    @Test
     void aBiddersLeaseEndsWithItsBrokers() {
         long first = rig.wallet.permit().lease();
         rig.lost = Rig.Hop::withLedger;

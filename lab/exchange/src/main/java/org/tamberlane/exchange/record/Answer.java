@@ -7,8 +7,8 @@ import java.util.List;
  *
  * @param exchange the name under which it was sent
  * @param writtenMicros read just after its last byte was written. It left between {@code sentMicros} and this, and the
- *     two are far apart only if the generator was paused. It is {@code endMicros} if the bidder's closing of the
- *     connection may have overwritten the answer's receive time
+ *     two are far apart only if the generator was paused. If the bidder's closing of the connection may have
+ *     overwritten the answer's receive time, it is moved up to leave only the wait that is certain
  */
 public record Answer(
         int stream,

@@ -2,6 +2,7 @@ package org.tamberlane.escrow.broker;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Grantor;
@@ -21,8 +22,8 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     /** New bidders are taken on once replies have come this steadily for this long. */
     private static final long STEADY_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
-    /** Each visits an account for every campaign. */
-    private static final int EXPIRIES_PER_TICK = 2;
+    /** Work is counted in accounts, so that thousands of leases that were never used can't delay one that was. */
+    private static final int EXPIRED_ACCOUNTS_PER_TICK = 80_000;
 
     private record Review(Pool pool, long dueNanos) {}
 
@@ -95,11 +96,13 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
 
     void tick(long nowNanos) {
         this.nowNanos = nowNanos;
-        bidderLeases.values().stream()
-                .filter(lease -> lease.isOverdue(millis(nowNanos)))
-                .limit(EXPIRIES_PER_TICK)
-                .toList()
-                .forEach(lease -> bidderLeases.remove(lease.id()).expire(this));
+        int accountsExpired = 0;
+        for (Lease<Loan> lease : List.copyOf(bidderLeases.values())) {
+            if (accountsExpired < EXPIRED_ACCOUNTS_PER_TICK && lease.isOverdue(millis(nowNanos))) {
+                accountsExpired += lease.accounts().size();
+                bidderLeases.remove(lease.id()).expire(this);
+            }
+        }
         while (!reviews.isEmpty() && nowNanos - reviews.getFirst().dueNanos >= 0) {
             Pool pool = reviews.removeFirst().pool;
             pool.underReview = false;
