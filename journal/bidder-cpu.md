@@ -31,7 +31,7 @@ generator at 20,000 or 25,000 requests a second. Figures are process CPU in µs 
 | That, plus a Bloom filter before the index's tables and shared arrays (`a9ffd7d`) | 56.4 | 52.3 | Yes |
 | G1 with huge pages in place of ZGC (flags only) | 54.7, 46.9, 43.9 | 45.7, 43.6, 44.4 | No |
 | Generational Shenandoah in place of ZGC (flags only) | 46.9 | 53.9 | No |
-| Count 4 misses, not 64, while a campaign's money is scarce | 61.7, 61.9, 57.3 | 57.8, 60.0, 50.7 | See below |
+| Count 4 misses, not 64, while a campaign's money is scarce | 61.7, 61.9, 57.3 | 57.8, 60.0, 50.7 | Yes, `faa957c` |
 
 **The millisecond** costs 0.9 ms of median latency, and gained far less than the price of a wake-up suggested. It gains nothing
 once a thread is saturated. One pair of runs on a quiet EPYC showed no gain either: 36% of the floor with it and without. It stays
@@ -48,7 +48,7 @@ step of the look-up for all keys at once. Neither was measured apart.
 7 refused reservations a request after a start, and up to 4 each time that lapsed money came back to the 12,000 nearly spent
 campaigns, against 0.02 otherwise. Those waves are our best guess at why a bidder at 90% of capacity has slow seconds.
 Counting 4 while money is scarce moved spend in `simulate-delivery` by at most 0.13 points, at 10 and at 600 bidders.
-The figures in docs/benchmarks.md were taken without it.
+The step to 90% has not been run again since.
 
 ## Still slow
 
