@@ -64,4 +64,4 @@ reply from the ledger, about 100 ms, fixes it with none.
 A broker's round trip to a commit is up to 300 ms. One renewal at a time would add half of that to every request for
 money, so they go every 100 ms and overlap. Each repeats all unacknowledged changes, about three times the bytes. At
 midnight that would be 80,000 reports, three times over, from each broker through Raft, so a renewal of more than
-4,000 reports waits for its reply instead.
+4,000 reports waits for its reply instead. The [full-size runs](full-size-runs.md) lowered that to 200.

@@ -52,3 +52,14 @@ time was left at 0 instead of the start time. Linux clocks are positive, so no r
 At b880b36, 100,000 fresh seeds from 62014311280408 had no failure: 5.2 billion events, 2.0 M faults, 23.1 M bids, 10.9 M wins,
 307,000 expired leases and 209,000 midnights, in 37 minutes of CPU. The latest bid after a cut left 1,445 ms after its commit. An
 expired lease's money was back at most 11.5 s of ledger time past the win window.
+
+At 00fab41, after the work for full size, 4 of 100,000 fresh seeds from 25674227361918 failed. Three, all with over 240 bidders, were
+one new bug. Brokers had been limited to two expiries a tick. Under a one-way cut, bidders opened 13,000 leases whose answers never
+reached them, and a dead bidder's money then waited minutes behind those. The 500-seed runs after each change had missed it, as only 0.4% of
+seeds are that large. The limit now counts accounts, not leases (a36eed0), and those three seeds pass.
+
+At a36eed0, 1 of 100,000 fresh seeds from 48680608312237 failed, in the same way as the fourth above (seeds 48680608410529 and
+25674227442225): the ledger's wall time was 5–6 s behind at the end. Both runs ended within about a second of an outage, before
+most replicas had logged their time again, which they do once a second. No money was wrong. The effect is that a midnight during an outage is
+noticed up to a second after it. Either replicas should log their time on seeing a new leader, or the check should allow that second;
+neither has been changed.
