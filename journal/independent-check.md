@@ -106,3 +106,6 @@ No commit loosens a check, or changes an existing seed, rate or promised time.
 | c681ee0 | `GateTest` is rewritten for the new gate; `GateModelTest` is new | Stricter. All six cases keep their assertions, and a seventh is added. One expected floor moves from term 7 to 8, because witnesses now testify to their fence, and that case now demands a confirming round. Seven rules were removed in turn, and `GateTest` failed each time |
 | 9ccdc15 | The simulator's ledger checks move to their own file | Yes: the same conditions, called from the same places |
 | a7bd92b, 1374dae | The promise check and `PipelineTest` are added | New; neither has changed since |
+
+After the last change to the product (a36eed0, the expiry of unused leases), it ran once more, on one shard with seed 79934219. Every check
+held: 252,331 bids with none late and 32 undecided, 78,040 acknowledged wins saved once, cuts within 1,118 ms, and money back in 38.2 s of the 50 allowed.
