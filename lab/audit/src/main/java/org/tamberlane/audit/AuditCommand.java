@@ -23,7 +23,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "audit",
-        description = "Checks an exchange's record and the ledger against each promise. Exits 1 if one was violated.")
+        description =
+                "Checks an exchange's record and the ledger against each promise. Exits 1 if one was violated or is undecided.")
 public final class AuditCommand implements Subcommand, Callable<Integer> {
     private static final Audit DEFAULTS = new Audit(Duration.ofSeconds(300), Duration.ofSeconds(10));
 
@@ -62,7 +63,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
             }
             Report report = audit().judge(records, new AdminApi(AdminClient.of(admin)));
             report.print(spec.commandLine().getOut());
-            return report.violated() ? 1 : 0;
+            return report.passed() ? 0 : 1;
         } catch (IOException failure) {
             throw new UserError("cannot audit: " + failure.getMessage());
         }

@@ -8,6 +8,7 @@ import static org.tamberlane.audit.Story.ORDINARY;
 import static org.tamberlane.audit.Story.PRICE;
 import static org.tamberlane.audit.check.Finding.Verdict.HELD;
 import static org.tamberlane.audit.check.Finding.Verdict.NOT_EXERCISED;
+import static org.tamberlane.audit.check.Finding.Verdict.UNDECIDED;
 import static org.tamberlane.audit.check.Finding.Verdict.VIOLATED;
 import static org.tamberlane.audit.check.Rule.BIDS_MATCH;
 import static org.tamberlane.audit.check.Rule.CUTS_TAKE_HOLD;
@@ -61,13 +62,27 @@ class DoctoredRecordsTest {
                 story(
                         "a stalled write invents none",
                         NO_LATE_BID,
-                        NOT_EXERCISED,
+                        UNDECIDED,
                         s -> s.answer(1, 0.2, 0.21, ORDINARY, s.newBid(false))),
+                story("one undecided bid in 100 fails the audit", NO_LATE_BID, UNDECIDED, s -> stallOnceIn(100, s)),
+                story("one in 101 does not", NO_LATE_BID, HELD, s -> stallOnceIn(101, s)),
+                story("and none hides a late bid", NO_LATE_BID, VIOLATED, s -> {
+                    stallOnceIn(2, s);
+                    s.answer(3, 0, 0.081, ORDINARY, s.newBid(false));
+                }),
                 story(
                         "and excuses none",
                         NO_LATE_BID,
                         VIOLATED,
                         s -> s.answer(1, 0.2, 0.3, ORDINARY, s.newBid(false))));
+    }
+
+    private static void stallOnceIn(int bids, Story story) {
+        story.budget = bids * Story.BUDGET;
+        story.answer(1, 0.2, 0.21, ORDINARY, story.newBid(false));
+        for (int bid = 1; bid < bids; bid++) {
+            story.bid(2);
+        }
     }
 
     @TestFactory
@@ -334,6 +349,8 @@ class DoctoredRecordsTest {
                     .as("%s%n%s", name, summarised)
                     .isEqualTo(expected);
             assertThat(whole.violated()).as("%s%n%s", name, whole).isEqualTo(expected == VIOLATED);
+            assertThat(List.of(whole.passed(), summarised.passed()))
+                    .containsOnly(expected != VIOLATED && expected != UNDECIDED);
             assertThat(summarised.violated()).as("%s%n%s", name, summarised).isEqualTo(expected == VIOLATED);
             // Only the whole record lists a timely win, and so can blame its write-off rather than its charge.
             Rule blamed = name.equals("a timely win") ? WRITE_OFFS_JUSTIFIED : rule;

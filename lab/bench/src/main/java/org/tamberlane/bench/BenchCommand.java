@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         sortOptions = false,
         description =
-                "Runs the main job on a cluster of its own, audits it, and ends with the on-time answers per CPU-second of all server processes. Exits 0 only if no promise was violated.")
+                "Runs the main job on a cluster of its own, audits it, and ends with the on-time answers per CPU-second of all server processes. Exits 0 only if the audit passes.")
 public final class BenchCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private BenchOptions options;
@@ -61,7 +61,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         if (out != null) {
             copySeries(rig.record(), out);
         }
-        if (keep || report.violated()) {
+        if (keep || !report.passed()) {
             rig.cluster().killAll();
             rig.keep();
             console.step("The logs and the record stay in %s", rig.cluster().dir());
@@ -75,10 +75,10 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         console.gap();
         console.out()
                 .println(
-                        report.violated()
+                        !report.passed()
                                 ? "The audit failed, so there is no figure."
                                 : Math.round(findings.answersPerCpuSecond()) + " answers per CPU-second");
-        return report.violated() ? 1 : 0;
+        return report.passed() ? 0 : 1;
     }
 
     private static void copySeries(Path record, Path out) throws IOException {

@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "demo",
         description =
-                "Starts four regions on this machine, plays the exchanges, kills a bidder, cuts a budget and prints the audit. Exits 0 only if no promise was violated.")
+                "Starts four regions on this machine, plays the exchanges, kills a bidder, cuts a budget and prints the audit. Exits 0 only if the audit passes.")
 public final class DemoCommand implements Subcommand, Callable<Integer> {
     private static final Duration WIN_WINDOW = Duration.ofSeconds(5);
     private static final Duration MONEY_RETURN_LIMIT = Duration.ofSeconds(60);
@@ -105,10 +105,10 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                             "%nThe cluster is still running. Try:%n  tamberlane cluster status --dir %1$s%n  tamberlane spend --dir %1$s%n  tamberlane cluster down --dir %1$s%n",
                             rig.cluster().dir());
             console.out().printf("%s%n", webConsole);
-        } else if (!report.violated()) {
+        } else if (report.passed()) {
             rig.discard();
         }
-        return report.violated() || trial.series().total().get(BIDS) == 0 ? 1 : 0;
+        return !report.passed() || trial.series().total().get(BIDS) == 0 ? 1 : 0;
     }
 
     private void disturb(Rig rig, Exchange exchange, Witness witness, Console console)
@@ -146,6 +146,8 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         report.print(console.out());
         console.gap();
         String verdict = total.get(BIDS) == 0 ? "Nothing was bid, so nothing was shown." : "No promise was violated.";
-        console.out().println(report.violated() ? "A promise was VIOLATED." : verdict);
+        String failure =
+                report.violated() ? "A promise was VIOLATED." : "The exchange stalled too often to judge lateness.";
+        console.out().println(report.passed() ? verdict : failure);
     }
 }

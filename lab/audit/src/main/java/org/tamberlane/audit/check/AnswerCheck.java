@@ -5,27 +5,29 @@ import org.tamberlane.audit.summary.Answers;
 
 /** Judges the timing and content of bids. */
 final class AnswerCheck {
-    /** With more undecided bids than one in this many, a run says too little about lateness. */
+    /** With one undecided bid in this many, a run says too little about lateness. */
     private static final int BIDS_PER_UNDECIDED = 100;
 
     private AnswerCheck() {}
 
     static List<Finding> findings(Answers answers) {
         long late = answers.unanswered + answers.lateNoBids + answers.lateBids.count;
+        Finding lateness = Finding.of(
+                Rule.NO_LATE_BID,
+                answers.lateBids,
+                answers.bids > 0,
+                "%,d late of %,d bids%s; %.2f%% of %,d answers late or missing"
+                        .formatted(
+                                answers.lateBids.count,
+                                answers.bids,
+                                answers.undecidedBids == 0
+                                        ? ""
+                                        : " (" + answers.undecidedBids + " undecided: the exchange stalled)",
+                                100.0 * late / Math.max(1, answers.requests),
+                                answers.requests));
+        boolean inDoubt = answers.bids > 0 && BIDS_PER_UNDECIDED * answers.undecidedBids >= answers.bids;
         return List.of(
-                Finding.of(
-                        Rule.NO_LATE_BID,
-                        answers.lateBids,
-                        answers.bids > BIDS_PER_UNDECIDED * answers.undecidedBids,
-                        "%,d late of %,d bids%s; %.2f%% of %,d answers late or missing"
-                                .formatted(
-                                        answers.lateBids.count,
-                                        answers.bids,
-                                        answers.undecidedBids == 0
-                                                ? ""
-                                                : " (" + answers.undecidedBids + " undecided: the exchange stalled)",
-                                        100.0 * late / Math.max(1, answers.requests),
-                                        answers.requests)),
+                inDoubt ? lateness.inDoubt() : lateness,
                 Finding.of(
                         Rule.BIDS_MATCH,
                         answers.wrongBids,

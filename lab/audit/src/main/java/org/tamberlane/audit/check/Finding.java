@@ -9,6 +9,8 @@ public record Finding(Rule rule, Verdict verdict, String figures, long offences,
     public enum Verdict {
         HELD,
         VIOLATED,
+        /** The exchange stalled too often for the record to show either. It fails the audit. */
+        UNDECIDED,
         NOT_EXERCISED;
 
         @Override
@@ -20,5 +22,10 @@ public record Finding(Rule rule, Verdict verdict, String figures, long offences,
     static Finding of(Rule rule, Tally offences, boolean exercised, String figures) {
         Verdict verdict = offences.count > 0 ? Verdict.VIOLATED : exercised ? Verdict.HELD : Verdict.NOT_EXERCISED;
         return new Finding(rule, verdict, figures, offences.count, offences.examples);
+    }
+
+    /** An offence that was seen stands, whatever else is in doubt. */
+    Finding inDoubt() {
+        return verdict == Verdict.VIOLATED ? this : new Finding(rule, Verdict.UNDECIDED, figures, offences, evidence);
     }
 }

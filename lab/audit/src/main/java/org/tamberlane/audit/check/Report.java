@@ -11,7 +11,12 @@ import org.tamberlane.audit.reference.Delivery;
 /** An audit's result: a finding for each {@link Rule}, in their order. A worst time is zero if nothing was timed. */
 public record Report(List<Finding> findings, Duration worstCut, Duration worstMoneyReturn, Delivery delivery) {
     public boolean violated() {
-        return findings.stream().anyMatch(finding -> finding.verdict() == Verdict.VIOLATED);
+        return has(Verdict.VIOLATED);
+    }
+
+    /** Nothing was violated, and the record is good enough to show that. */
+    public boolean passed() {
+        return !violated() && !has(Verdict.UNDECIDED);
     }
 
     public Finding finding(Rule rule) {
@@ -42,6 +47,10 @@ public record Report(List<Finding> findings, Duration worstCut, Duration worstMo
         StringWriter text = new StringWriter();
         print(new PrintWriter(text));
         return text.toString();
+    }
+
+    private boolean has(Verdict verdict) {
+        return findings.stream().anyMatch(finding -> finding.verdict() == verdict);
     }
 
     private static void print(PrintWriter out, String name, Delivery.Line line) {
