@@ -36,6 +36,10 @@ public record Campaign(
         return offer.id();
     }
 
+    public Campaign withOffer(Offer newOffer) {
+        return new Campaign(newOffer, advertiser, status, dailyBudget, totalBudget, pacing, version);
+    }
+
     public Campaign withVersion(long newVersion) {
         return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, newVersion);
     }

@@ -33,6 +33,10 @@ public record Offer(
         this(id, bidCpm, timeZone.getId(), startTime, endTime, targeting, creatives);
     }
 
+    public Offer withDetails(Targeting newTargeting, List<Creative> newCreatives) {
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, newTargeting, newCreatives);
+    }
+
     /** By this JDK's rules, so not for replicated state. Throws if the JDK lacks the zone. */
     public ZoneId timeZone() {
         return ZoneId.of(zoneName);

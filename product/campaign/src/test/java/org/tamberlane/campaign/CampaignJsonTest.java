@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
@@ -119,6 +120,7 @@ class CampaignJsonTest {
     }
 
     private Campaign patch(String json) {
-        return CampaignJson.patch(campaign, Json.parseObject(json));
+        return CampaignJson.patch(PackedCampaign.of(campaign), Json.parseObject(json))
+                .unpack();
     }
 }

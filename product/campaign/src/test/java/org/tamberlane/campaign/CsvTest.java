@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.file.CampaignCells;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.file.FormulaGuard;
@@ -177,7 +178,9 @@ class CsvTest {
     }
 
     private Campaign apply(String csv) throws IOException {
-        return CampaignJson.patch(stored, rows(csv).getFirst().json());
+        return CampaignJson.patch(
+                        PackedCampaign.of(stored), rows(csv).getFirst().json())
+                .unpack();
     }
 
     private static List<Row> rows(String csv) throws IOException {

@@ -123,7 +123,8 @@ public final class ExchangeBooks implements Observer {
         Iterator<WinRow> rows = wins.iterator();
         for (int i = 0; i < entry.size(); i++) {
             switch (entry.get(i)) {
-                case Command.Edit edit -> edit.writes().forEach(write -> edit(shard, write.campaign(), now));
+                case Command.Edit edit ->
+                    edit.writes().forEach(write -> edit(shard, write.campaign().unpack(), now));
                 case Command.Switch flip -> bidding.get(shard).set(flip.stopped() ? 0 : 1, now);
                 case Command.Settle settle -> {
                     var receipts = (Receipts) ((Result.Answer) results.get(i)).message();

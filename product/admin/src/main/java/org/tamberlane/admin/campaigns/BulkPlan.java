@@ -15,7 +15,7 @@ import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.books.report.Reports;
-import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.file.Row;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
@@ -79,11 +79,12 @@ record BulkPlan(Shards shards, Edit.Mode mode) {
                 checked.add(new Fault(row, null, Problem.of(e)));
             }
         }
-        Map<String, Optional<Campaign>> stored =
-                shards.lookUp(parsed.stream().map(Parsed::id).toList(), Reports::campaign);
+        Map<String, Optional<PackedCampaign>> stored =
+                shards.lookUp(parsed.stream().map(Parsed::id).toList(), Reports::packedCampaign);
         for (Parsed each : parsed) {
             try {
-                Campaign before = Objects.requireNonNull(stored.get(each.id())).orElse(null);
+                PackedCampaign before =
+                        Objects.requireNonNull(stored.get(each.id())).orElse(null);
                 checked.add(new Planned(each.row(), each.edit().against(before)));
             } catch (Problem | InvalidFieldException e) {
                 checked.add(new Fault(each.row(), each.id(), Problem.of(e)));

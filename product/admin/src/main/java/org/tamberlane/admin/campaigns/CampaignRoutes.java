@@ -19,6 +19,7 @@ import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.file.CampaignCells;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
@@ -48,7 +49,7 @@ public record CampaignRoutes(Shards shards) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
         var edit = new Edit(mode, json.put("id", call.id()), conditions(call));
-        Function<@Nullable Campaign, Change> plan = stored -> {
+        Function<@Nullable PackedCampaign, Change> plan = stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
                 throw Problem.noCampaign(call.id());
             }

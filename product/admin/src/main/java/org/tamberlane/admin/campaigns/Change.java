@@ -7,15 +7,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 
-/**
- * A valid edit, not yet committed.
- *
- * @param bytes the size of {@code after} in the log
- */
-record Change(@Nullable Campaign before, Campaign after, int bytes) {
+/** A valid edit, not yet committed. */
+record Change(@Nullable PackedCampaign before, PackedCampaign after) {
     /** In the order in which a bulk edit commits them. */
     enum Kind {
         /** Stops the campaign or lowers a budget, so money may have to be recalled. */
@@ -32,10 +29,12 @@ record Change(@Nullable Campaign before, Campaign after, int bytes) {
         if (before.equals(after)) {
             return Kind.NONE;
         }
-        boolean recalls = (before.status() == Campaign.Status.ACTIVE && after.status() != Campaign.Status.ACTIVE)
-                || after.dailyBudget().compareTo(before.dailyBudget()) < 0
-                || totalNanos(after) < totalNanos(before);
-        return recalls ? Kind.RECALL : Kind.UPDATE;
+        return recalls(before.outline(), after.outline()) ? Kind.RECALL : Kind.UPDATE;
+    }
+
+    /** Nearly its size in the log. */
+    int bytes() {
+        return after.offer().length;
     }
 
     CampaignWrite write() {
@@ -49,7 +48,11 @@ record Change(@Nullable Campaign before, Campaign after, int bytes) {
             return json.put("action", "create");
         }
         ObjectNode fields = json.put("action", "update").putObject("fields");
-        compare("", CampaignJson.write(before), CampaignJson.write(after.withVersion(before.version())), fields);
+        compare(
+                "",
+                CampaignJson.write(before.unpack()),
+                CampaignJson.write(after.unpack().withVersion(before.version())),
+                fields);
         return json;
     }
 
@@ -66,6 +69,12 @@ record Change(@Nullable Campaign before, Campaign after, int bytes) {
                 field.set("to", after.get(name));
             }
         }
+    }
+
+    private static boolean recalls(Campaign before, Campaign after) {
+        return (before.status() == Campaign.Status.ACTIVE && after.status() != Campaign.Status.ACTIVE)
+                || after.dailyBudget().compareTo(before.dailyBudget()) < 0
+                || totalNanos(after) < totalNanos(before);
     }
 
     private static long totalNanos(Campaign campaign) {

@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Value;
@@ -37,10 +36,10 @@ record Edit(Mode mode, ObjectNode json, LongPredicate allowsVersion) {
     }
 
     /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
-    Change against(@Nullable Campaign stored) {
-        Campaign wanted = wanted(stored);
+    Change against(@Nullable PackedCampaign stored) {
+        PackedCampaign wanted = wanted(stored);
         if (stored != null && wanted.sameSettings(stored)) {
-            return new Change(stored, stored, 0);
+            return new Change(stored, stored);
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
@@ -48,22 +47,23 @@ record Edit(Mode mode, ObjectNode json, LongPredicate allowsVersion) {
         if (staleBody || !allowsVersion.test(version)) {
             throw stale(version);
         }
-        if (stored != null && !stored.advertiser().equals(wanted.advertiser())) {
-            throw new InvalidFieldException("advertiser", "cannot change; it is '" + stored.advertiser() + "'");
+        if (stored != null
+                && !stored.outline().advertiser().equals(wanted.outline().advertiser())) {
+            throw new InvalidFieldException(
+                    "advertiser", "cannot change; it is '" + stored.outline().advertiser() + "'");
         }
-        int bytes = CampaignCodec.encode(wanted).length;
-        if (bytes > MAX_CAMPAIGN_MIB << 20) {
+        if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, bytes);
+        return new Change(stored, wanted);
     }
 
-    private Campaign wanted(@Nullable Campaign stored) {
+    private PackedCampaign wanted(@Nullable PackedCampaign stored) {
         if (mode == Mode.MERGE && stored != null) {
             return CampaignJson.patch(stored, json);
         }
         try {
-            return CampaignJson.read(json);
+            return PackedCampaign.of(CampaignJson.read(json));
         } catch (InvalidFieldException e) {
             if (mode == Mode.MERGE && !json.has(e.field()) && !e.field().matches(".*[.\\[].*")) {
                 throw new InvalidFieldException(

@@ -12,6 +12,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
 /**
@@ -26,22 +27,23 @@ record Editor(Shard shard, String actor) {
     record Written(Campaign campaign, boolean created) {}
 
     /** {@code plan} is given the stored campaign, or null if there is none. */
-    Written write(String id, Function<@Nullable Campaign, Change> plan) {
+    Written write(String id, Function<@Nullable PackedCampaign, Change> plan) {
         long start = System.nanoTime();
         Change change = planQuickly(id, plan);
         while (change.kind() != Change.Kind.NONE) {
             WriteOutcome outcome = commit(List.of(change)).getFirst();
             if (stored(outcome)) {
                 return new Written(
-                        change.after().withVersion(outcome.version()), outcome.kind() == WriteOutcome.Kind.CREATED);
+                        change.after().unpack().withVersion(outcome.version()),
+                        outcome.kind() == WriteOutcome.Kind.CREATED);
             }
             checkPatience(start);
             change = planOnLatest(id, plan);
         }
-        return new Written(change.after(), false);
+        return new Written(change.after().unpack(), false);
     }
 
-    Change planOnLatest(String id, Function<@Nullable Campaign, Change> plan) {
+    Change planOnLatest(String id, Function<@Nullable PackedCampaign, Change> plan) {
         shard.catchUp();
         return plan.apply(read(id));
     }
@@ -67,7 +69,7 @@ record Editor(Shard shard, String actor) {
      * Trusts this replica where the ledger will check the version anyway, which spares a budget cut a round trip between
      * regions. A refusal, or an edit that seems to change nothing, gets no such check and must rest on the latest state.
      */
-    private Change planQuickly(String id, Function<@Nullable Campaign, Change> plan) {
+    private Change planQuickly(String id, Function<@Nullable PackedCampaign, Change> plan) {
         try {
             Change change = plan.apply(read(id));
             return change.kind() == Change.Kind.NONE ? planOnLatest(id, plan) : change;
@@ -87,7 +89,7 @@ record Editor(Shard shard, String actor) {
         }
     }
 
-    private @Nullable Campaign read(String id) {
-        return shard.read(books -> books.reports().campaign(id)).orElse(null);
+    private @Nullable PackedCampaign read(String id) {
+        return shard.read(books -> books.reports().packedCampaign(id)).orElse(null);
     }
 }

@@ -1,13 +1,18 @@
 package org.tamberlane.books.command;
 
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 
 /**
  * Stores a whole campaign, provided that it has not changed since it was read. The ledger assigns the version.
  *
  * @param basedOnVersion the version that was read, {@link #ABSENT} or {@link #ANY_VERSION}
  */
-public record CampaignWrite(Campaign campaign, long basedOnVersion) {
+public record CampaignWrite(PackedCampaign campaign, long basedOnVersion) {
     public static final long ABSENT = 0;
     public static final long ANY_VERSION = -1;
+
+    public CampaignWrite(Campaign campaign, long basedOnVersion) {
+        this(PackedCampaign.of(campaign), basedOnVersion);
+    }
 }

@@ -49,7 +49,7 @@ public sealed interface Command {
                     actor,
                     writes,
                     writes.stream()
-                            .map(write -> write.campaign().offer().zoneName())
+                            .map(write -> write.campaign().outline().offer().zoneName())
                             .distinct()
                             .map(name -> Zone.inThisJdk(name)
                                     .orElseThrow(() -> new IllegalArgumentException("unknown time zone " + name)))

@@ -16,6 +16,7 @@ import org.tamberlane.books.state.FinalDay;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Stops;
 
 /** Answers about one shard's books, as values that any thread may keep. */
@@ -33,6 +34,11 @@ public final class Reports {
 
     public Optional<Campaign> campaign(String id) {
         return book(id).map(CampaignBook::campaign);
+    }
+
+    /** Far cheaper than {@link #campaign}, so a caller can decode it after letting go of the books. */
+    public Optional<PackedCampaign> packedCampaign(String id) {
+        return book(id).map(CampaignBook::packed);
     }
 
     /** A page of campaign ids in their natural order. The first page is the one after {@code ""}. */

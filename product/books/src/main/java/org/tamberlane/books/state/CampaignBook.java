@@ -10,6 +10,7 @@ import org.tamberlane.books.report.BudgetChange;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.wire.Parts;
@@ -60,6 +61,11 @@ public final class CampaignBook extends Page {
     /** Decodes the whole campaign. */
     public Campaign campaign() {
         return terms.toCampaign(CampaignCodec.decodeOffer(definition.offer()));
+    }
+
+    public PackedCampaign packed() {
+        return new PackedCampaign(
+                terms.toCampaign(CampaignCodec.decodeOutline(definition.offer())), definition.offer());
     }
 
     public Day today() {

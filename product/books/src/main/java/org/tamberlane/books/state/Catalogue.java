@@ -14,7 +14,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.BudgetChange;
 import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Listing;
@@ -54,10 +53,10 @@ final class Catalogue {
     }
 
     WriteOutcome write(String actor, CampaignWrite write) {
-        Campaign campaign = write.campaign();
+        Campaign campaign = write.campaign().outline();
         CampaignBook book = byId.get(campaign.id());
         long version = book == null ? CampaignWrite.ABSENT : book.terms.version();
-        byte[] offer = CampaignCodec.encode(campaign.offer());
+        byte[] offer = write.campaign().offer();
         if (book != null
                 && book.terms.equals(CampaignTerms.of(campaign, version))
                 && Arrays.equals(offer, book.definition.offer())) {

@@ -2,18 +2,23 @@ package org.tamberlane.campaign.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the values that {@link ByteSource} reads. */
+/** Writes the values that {@link ByteSource} reads. Numbers have a fixed width, and are big-endian. */
 final class ByteSink {
-    private ByteBuffer buffer = ByteBuffer.allocate(1024);
+    private byte[] buffer;
+    private int size;
+
+    ByteSink(int expectedBytes) {
+        buffer = new byte[expectedBytes];
+    }
 
     void putByte(int value) {
-        room(1).put((byte) value);
+        makeRoom(1);
+        buffer[size++] = (byte) value;
     }
 
     void putFlag(boolean value) {
@@ -21,49 +26,64 @@ final class ByteSink {
     }
 
     void putInt(int value) {
-        room(Integer.BYTES).putInt(value);
+        makeRoom(Integer.BYTES);
+        for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+            buffer[size++] = (byte) (value >> shift);
+        }
     }
 
     void putLong(long value) {
-        room(Long.BYTES).putLong(value);
+        putInt((int) (value >> Integer.SIZE));
+        putInt((int) value);
     }
 
     void putText(String value) {
         byte[] bytes = value.getBytes(UTF_8);
-        room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
+        putInt(bytes.length);
+        putEncoded(bytes, 0);
     }
 
-    <T> void putOptional(@Nullable T value, Consumer<T> put) {
+    /** Copies what another sink wrote, from {@code start} on. */
+    void putEncoded(byte[] bytes, int start) {
+        int length = bytes.length - start;
+        makeRoom(length);
+        System.arraycopy(bytes, start, buffer, size, length);
+        size += length;
+    }
+
+    <T> void putOptional(@Nullable T value, BiConsumer<ByteSink, T> put) {
         putFlag(value != null);
         if (value != null) {
-            put.accept(value);
+            put.accept(this, value);
         }
     }
 
-    <T> void putList(List<T> values, Consumer<T> put) {
-        putFlag(!values.isEmpty());
-        if (!values.isEmpty()) {
-            putInt(values.size());
-            values.forEach(put);
+    <T> void putList(List<T> values, BiConsumer<ByteSink, T> put) {
+        int count = values.size();
+        putFlag(count > 0);
+        if (count > 0) {
+            putInt(count);
+            for (T value : values) {
+                put.accept(this, value);
+            }
         }
     }
 
     void putTexts(List<String> values) {
-        putList(values, this::putText);
+        putList(values, ByteSink::putText);
     }
 
     void putInts(List<Integer> values) {
-        putList(values, this::putInt);
+        putList(values, ByteSink::putInt);
     }
 
     byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return Arrays.copyOf(buffer, size);
     }
 
-    private ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            buffer = ByteBuffer.allocate(2 * (buffer.position() + bytes)).put(buffer.flip());
+    private void makeRoom(int bytes) {
+        if (buffer.length - size < bytes) {
+            buffer = Arrays.copyOf(buffer, 2 * (size + bytes));
         }
-        return buffer;
     }
 }

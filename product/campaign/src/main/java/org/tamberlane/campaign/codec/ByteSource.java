@@ -2,24 +2,24 @@ package org.tamberlane.campaign.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values that {@link ByteSink} writes. A length is checked before anything is allocated for it. */
 final class ByteSource {
     private final byte[] bytes;
-    private final ByteBuffer buffer;
+    private int position;
+    private boolean skipping;
 
     ByteSource(byte[] bytes) {
         this.bytes = bytes;
-        this.buffer = ByteBuffer.wrap(bytes);
     }
 
     int getByte() {
-        return Byte.toUnsignedInt(buffer.get());
+        return Byte.toUnsignedInt(bytes[take(1)]);
     }
 
     boolean getFlag() {
@@ -27,11 +27,12 @@ final class ByteSource {
     }
 
     int getInt() {
-        return buffer.getInt();
+        int at = take(Integer.BYTES);
+        return bytes[at] << 24 | (bytes[at + 1] & 0xFF) << 16 | (bytes[at + 2] & 0xFF) << 8 | (bytes[at + 3] & 0xFF);
     }
 
     long getLong() {
-        return buffer.getLong();
+        return (long) getInt() << Integer.SIZE | Integer.toUnsignedLong(getInt());
     }
 
     <E extends Enum<E>> E getEnum(E[] values) {
@@ -44,42 +45,62 @@ final class ByteSource {
 
     String getText() {
         int length = getLength();
-        int start = buffer.position();
-        buffer.position(start + length);
-        return new String(bytes, start, length, UTF_8);
+        int start = take(length);
+        return skipping ? "" : new String(bytes, start, length, UTF_8);
     }
 
-    <T> @Nullable T getOptional(Supplier<T> get) {
-        return getFlag() ? get.get() : null;
+    <T> @Nullable T getOptional(Function<ByteSource, T> get) {
+        return getFlag() ? get.apply(this) : null;
     }
 
-    <T> List<T> getList(Supplier<T> get) {
-        if (!getFlag()) {
+    <T> List<T> getList(Function<ByteSource, T> get) {
+        int size = getFlag() ? getLength() : 0;
+        if (size == 0 || skipping) {
+            for (int i = 0; i < size; i++) {
+                var _ = get.apply(this);
+            }
             return List.of();
         }
-        int size = getLength();
+        if (size == 1) {
+            return List.of(get.apply(this));
+        }
         List<T> values = new ArrayList<>(size);
         for (int i = 0; i < size; i++) {
-            values.add(get.get());
+            values.add(get.apply(this));
         }
         return List.copyOf(values);
     }
 
     List<String> getTexts() {
-        return getList(this::getText);
+        return getList(ByteSource::getText);
     }
 
     List<Integer> getInts() {
-        return getList(this::getInt);
+        return getList(ByteSource::getInt);
     }
 
-    boolean exhausted() {
-        return !buffer.hasRemaining();
+    /** Moves past what {@code get} reads, with the same checks, but gives it only empty texts and lists. */
+    void skip(Consumer<ByteSource> get) {
+        skipping = true;
+        get.accept(this);
+        skipping = false;
+    }
+
+    int position() {
+        return position;
+    }
+
+    private int take(int count) {
+        if (count > bytes.length - position) {
+            throw new IllegalArgumentException("damaged campaign: it ends too soon");
+        }
+        position += count;
+        return position - count;
     }
 
     private int getLength() {
         int length = getInt();
-        if (length < 0 || length > buffer.remaining()) {
+        if (length < 0 || length > bytes.length - position) {
             throw new IllegalArgumentException("a length of " + length + " runs past the end");
         }
         return length;

@@ -1,10 +1,8 @@
 package org.tamberlane.campaign.codec;
 
-import java.nio.BufferUnderflowException;
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.Arrays;
+import java.util.List;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
@@ -17,85 +15,116 @@ import org.tamberlane.campaign.Targeting.DeviceType;
  */
 public final class CampaignCodec {
     private static final int FORMAT = 1;
+    private static final int USUAL_OFFER_BYTES = 2048;
+    private static final int USUAL_SETTINGS_BYTES = 128;
+    private static final Campaign.Status[] STATUSES = Campaign.Status.values();
+    private static final Campaign.Pacing[] PACINGS = Campaign.Pacing.values();
+    private static final DeviceType[] DEVICE_TYPES = DeviceType.values();
 
     private CampaignCodec() {}
 
-    public static byte[] encode(Campaign campaign) {
-        return encode(out -> {
-            putOffer(out, campaign.offer());
-            out.putText(campaign.advertiser());
-            out.putByte(campaign.status().ordinal());
-            out.putLong(campaign.dailyBudget().nanos());
-            out.putOptional(campaign.totalBudget(), total -> out.putLong(total.nanos()));
-            out.putByte(campaign.pacing().ordinal());
-            out.putLong(campaign.version());
-        });
-    }
-
-    public static byte[] encode(Offer offer) {
-        return encode(out -> putOffer(out, offer));
-    }
-
-    public static Campaign decodeCampaign(byte[] bytes) {
-        return decode(
-                bytes,
-                in -> new Campaign(
-                        getOffer(in),
-                        in.getText(),
-                        in.getEnum(Campaign.Status.values()),
-                        new Money(in.getLong()),
-                        in.getOptional(() -> new Money(in.getLong())),
-                        in.getEnum(Campaign.Pacing.values()),
-                        in.getLong()));
-    }
-
-    public static Offer decodeOffer(byte[] bytes) {
-        return decode(bytes, CampaignCodec::getOffer);
-    }
-
-    private static byte[] encode(Consumer<ByteSink> put) {
-        var out = new ByteSink();
-        out.putByte(FORMAT);
-        put.accept(out);
+    /** Its offer's bytes, and then its other settings. */
+    public static byte[] encode(PackedCampaign packed) {
+        Campaign campaign = packed.outline();
+        var out = new ByteSink(packed.offer().length + USUAL_SETTINGS_BYTES);
+        out.putEncoded(packed.offer(), 0);
+        out.putText(campaign.advertiser());
+        out.putByte(campaign.status().ordinal());
+        out.putLong(campaign.dailyBudget().nanos());
+        out.putOptional(campaign.totalBudget(), (sink, total) -> sink.putLong(total.nanos()));
+        out.putByte(campaign.pacing().ordinal());
+        out.putLong(campaign.version());
         return out.toBytes();
     }
 
-    private static <T> T decode(byte[] bytes, Function<ByteSource, T> get) {
-        try {
-            var in = new ByteSource(bytes);
-            int format = in.getByte();
-            if (format != FORMAT) {
-                throw new IllegalArgumentException("unknown campaign format " + format);
-            }
-            T value = get.apply(in);
-            if (!in.exhausted()) {
-                throw new IllegalArgumentException("bytes follow the end of the campaign");
-            }
-            return value;
-        } catch (BufferUnderflowException | DateTimeException e) {
-            throw new IllegalArgumentException("damaged campaign", e);
+    public static byte[] encode(Offer offer) {
+        var out = new ByteSink(USUAL_OFFER_BYTES);
+        putOutline(out, offer);
+        putTargeting(out, offer.targeting());
+        out.putList(offer.creatives(), CreativeCodec::put);
+        return out.toBytes();
+    }
+
+    /** Checks all of the bytes, but leaves the targeting and the creatives encoded. */
+    public static PackedCampaign decodeCampaign(byte[] bytes) {
+        var in = new ByteSource(bytes);
+        Offer outline = getOutline(in);
+        in.skip(source -> getDetails(source, outline));
+        byte[] offer = Arrays.copyOf(bytes, in.position());
+        var campaign = new Campaign(
+                outline,
+                in.getText(),
+                in.getEnum(STATUSES),
+                new Money(in.getLong()),
+                in.getOptional(source -> new Money(source.getLong())),
+                in.getEnum(PACINGS),
+                in.getLong());
+        checkEnd(in, bytes);
+        return new PackedCampaign(campaign, offer);
+    }
+
+    public static Offer decodeOffer(byte[] bytes) {
+        var in = new ByteSource(bytes);
+        Offer offer = getDetails(in, getOutline(in));
+        checkEnd(in, bytes);
+        return offer;
+    }
+
+    /** An offer without its targeting and creatives, which are not read. */
+    public static Offer decodeOutline(byte[] offer) {
+        return getOutline(new ByteSource(offer));
+    }
+
+    /** An encoded offer's targeting and creatives, under another outline. */
+    static byte[] replaceOutline(byte[] offer, Offer outline) {
+        var in = new ByteSource(offer);
+        getOutline(in);
+        var out = new ByteSink(offer.length + USUAL_SETTINGS_BYTES);
+        putOutline(out, outline);
+        out.putEncoded(offer, in.position());
+        return out.toBytes();
+    }
+
+    private static void checkEnd(ByteSource in, byte[] bytes) {
+        if (in.position() < bytes.length) {
+            throw new IllegalArgumentException("bytes follow the end of the campaign");
         }
     }
 
-    private static void putOffer(ByteSink out, Offer offer) {
+    private static void putOutline(ByteSink out, Offer offer) {
+        out.putByte(FORMAT);
         out.putText(offer.id());
         out.putLong(offer.bidCpm().nanos());
         out.putText(offer.zoneName());
-        out.putOptional(offer.startTime(), time -> out.putLong(time.toEpochMilli()));
-        out.putOptional(offer.endTime(), time -> out.putLong(time.toEpochMilli()));
-        putTargeting(out, offer.targeting());
-        out.putList(offer.creatives(), creative -> CreativeCodec.put(out, creative));
+        out.putOptional(offer.startTime(), CampaignCodec::putTime);
+        out.putOptional(offer.endTime(), CampaignCodec::putTime);
     }
 
-    private static Offer getOffer(ByteSource in) {
+    private static Offer getOutline(ByteSource in) {
+        int format = in.getByte();
+        if (format != FORMAT) {
+            throw new IllegalArgumentException("unknown campaign format " + format);
+        }
         return new Offer(
                 in.getText(),
                 new Money(in.getLong()),
                 in.getText(),
-                in.getOptional(() -> Instant.ofEpochMilli(in.getLong())),
-                in.getOptional(() -> Instant.ofEpochMilli(in.getLong())),
-                getTargeting(in),
-                in.getList(() -> CreativeCodec.get(in)));
+                in.getOptional(CampaignCodec::getTime),
+                in.getOptional(CampaignCodec::getTime),
+                Targeting.EVERYTHING,
+                List.of());
+    }
+
+    private static Offer getDetails(ByteSource in, Offer outline) {
+        return outline.withDetails(getTargeting(in), in.getList(CreativeCodec::get));
+    }
+
+    private static void putTime(ByteSink out, Instant time) {
+        out.putLong(time.toEpochMilli());
+    }
+
+    private static Instant getTime(ByteSource in) {
+        return Instant.ofEpochMilli(in.getLong());
     }
 
     private static void putTargeting(ByteSink out, Targeting targeting) {
@@ -103,7 +132,7 @@ public final class CampaignCodec {
         out.putTexts(targeting.blockedCountries());
         out.putTexts(targeting.regions());
         out.putTexts(targeting.cities());
-        out.putList(targeting.deviceTypes(), type -> out.putByte(type.ordinal()));
+        out.putList(targeting.deviceTypes(), (sink, type) -> sink.putByte(type.ordinal()));
         out.putTexts(targeting.operatingSystems());
         out.putTexts(targeting.properties());
         out.putTexts(targeting.blockedProperties());
@@ -122,7 +151,7 @@ public final class CampaignCodec {
                 in.getTexts(),
                 in.getTexts(),
                 in.getTexts(),
-                in.getList(() -> in.getEnum(DeviceType.values())),
+                in.getList(source -> source.getEnum(DEVICE_TYPES)),
                 in.getTexts(),
                 in.getTexts(),
                 in.getTexts(),

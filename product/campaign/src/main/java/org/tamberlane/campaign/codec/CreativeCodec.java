@@ -34,8 +34,8 @@ final class CreativeCodec {
         out.putInt(creative.categoryTaxonomy());
         out.putInts(creative.attributes());
         out.putFlag(creative.secure());
-        out.putOptional(creative.language(), out::putText);
-        out.putOptional(creative.appBundle(), out::putText);
+        out.putOptional(creative.language(), ByteSink::putText);
+        out.putOptional(creative.appBundle(), ByteSink::putText);
     }
 
     static Creative get(ByteSource in) {
@@ -47,8 +47,8 @@ final class CreativeCodec {
                 in.getInt(),
                 in.getInts(),
                 in.getFlag(),
-                in.getOptional(in::getText),
-                in.getOptional(in::getText));
+                in.getOptional(ByteSource::getText),
+                in.getOptional(ByteSource::getText));
     }
 
     private static void putFormat(ByteSink out, Format format) {
@@ -56,7 +56,7 @@ final class CreativeCodec {
             case Banner banner -> {
                 out.putByte(BANNER);
                 out.putText(banner.markup());
-                out.putList(banner.sizes(), size -> putSize(out, size));
+                out.putList(banner.sizes(), CreativeCodec::putSize);
                 out.putTexts(banner.mimes());
                 out.putInts(banner.apis());
                 out.putInt(banner.bannerType());
@@ -64,7 +64,7 @@ final class CreativeCodec {
             case Video video -> {
                 out.putByte(VIDEO);
                 putMedia(out, video.media());
-                out.putList(video.sizes(), size -> putSize(out, size));
+                out.putList(video.sizes(), CreativeCodec::putSize);
                 out.putFlag(video.linear());
                 out.putFlag(video.skippable());
             }
@@ -74,7 +74,7 @@ final class CreativeCodec {
             }
             case Native ad -> {
                 out.putByte(NATIVE);
-                out.putList(ad.assets(), asset -> putAsset(out, asset));
+                out.putList(ad.assets(), CreativeCodec::putAsset);
                 out.putText(ad.link());
                 out.putTexts(ad.impressionTrackers());
             }
@@ -84,10 +84,10 @@ final class CreativeCodec {
     private static Format getFormat(ByteSource in) {
         return switch (in.getByte()) {
             case BANNER ->
-                new Banner(in.getText(), in.getList(() -> getSize(in)), in.getTexts(), in.getInts(), in.getInt());
-            case VIDEO -> new Video(getMedia(in), in.getList(() -> getSize(in)), in.getFlag(), in.getFlag());
+                new Banner(in.getText(), in.getList(CreativeCodec::getSize), in.getTexts(), in.getInts(), in.getInt());
+            case VIDEO -> new Video(getMedia(in), in.getList(CreativeCodec::getSize), in.getFlag(), in.getFlag());
             case AUDIO -> new Audio(getMedia(in));
-            case NATIVE -> new Native(in.getList(() -> getAsset(in)), in.getText(), in.getTexts());
+            case NATIVE -> new Native(in.getList(CreativeCodec::getAsset), in.getText(), in.getTexts());
             default -> throw new IllegalArgumentException("unknown creative type");
         };
     }

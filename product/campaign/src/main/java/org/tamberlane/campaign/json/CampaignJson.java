@@ -14,6 +14,7 @@ import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Campaigns as JSON. Reading validates, and throws {@link InvalidFieldException} for the first fault. */
 public final class CampaignJson {
@@ -30,12 +31,20 @@ public final class CampaignJson {
     }
 
     public static Campaign read(ObjectNode json) {
-        return new Value(json, "").object(CampaignJson::campaign);
+        return new Value(json, "").object(fields -> campaign(fields, offer(fields)));
     }
 
-    /** The campaign that results from a JSON merge patch. */
-    public static Campaign patch(Campaign campaign, ObjectNode patch) {
-        return read(Json.merge(write(campaign), patch));
+    /** The campaign that results from a JSON merge patch. A patch of budgets, say, leaves the creatives unread. */
+    public static PackedCampaign patch(PackedCampaign stored, ObjectNode patch) {
+        if (!patch.has("targeting") && !patch.has("creatives")) {
+            return stored.withOutline(new Value(Json.merge(write(stored.outline()), patch), "")
+                    .object(fields -> campaign(fields, outline(fields))));
+        }
+        Campaign base = stored.unpack();
+        if (patch.has("creatives")) {
+            base = base.withOffer(base.offer().withDetails(base.offer().targeting(), List.of()));
+        }
+        return PackedCampaign.of(read(Json.merge(write(base), patch)));
     }
 
     public static ObjectNode write(Campaign campaign) {
@@ -65,9 +74,9 @@ public final class CampaignJson {
         return json;
     }
 
-    private static Campaign campaign(Fields fields) {
+    private static Campaign campaign(Fields fields, Offer offer) {
         return new Campaign(
-                offer(fields),
+                offer,
                 fields.required("advertiser").line(),
                 fields.optional("status", Status.ACTIVE, value -> value.oneOf(Status.values())),
                 fields.required("daily_budget").money(MAX_BUDGET),
@@ -77,6 +86,20 @@ public final class CampaignJson {
     }
 
     private static Offer offer(Fields fields) {
+        return withoutDetails(fields)
+                .withDetails(
+                        fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
+                        creatives(fields));
+    }
+
+    private static Offer outline(Fields fields) {
+        Offer outline = withoutDetails(fields);
+        fields.ignore("targeting");
+        fields.ignore("creatives");
+        return outline;
+    }
+
+    private static Offer withoutDetails(Fields fields) {
         String id = fields.required("id").id();
         ZoneId zone = fields.optional("time_zone", UTC, CampaignJson::zone);
         Instant start = fields.optional("start_time", value -> value.time(zone));
@@ -84,14 +107,7 @@ public final class CampaignJson {
         if (start != null && end != null && !end.isAfter(start)) {
             throw fields.invalid("end_time", "must be after start_time");
         }
-        return new Offer(
-                id,
-                bidCpm(fields.required("bid_cpm")),
-                zone,
-                start,
-                end,
-                fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
-                creatives(fields));
+        return new Offer(id, bidCpm(fields.required("bid_cpm")), zone, start, end, Targeting.EVERYTHING, List.of());
     }
 
     private static Money bidCpm(Value value) {

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of one JSON object. A null is the same as an absent field. */
+/** The fields of one JSON object. A null is the same as an absent field. Ask for each field once. */
 public final class Fields {
+    private static final int MOST_FIELDS = 20;
+
     private final ObjectNode object;
     private final String path;
-    private final List<String> known = new ArrayList<>();
+    private final List<String> known = new ArrayList<>(MOST_FIELDS);
+    private int knownAndPresent;
 
     Fields(ObjectNode object, String path) {
         this.object = object;
@@ -39,7 +42,8 @@ public final class Fields {
 
     /** A list that may be absent or empty. */
     public <T> List<T> list(String name, int maxSize, Function<Value, T> read) {
-        return optional(name, List.of(), value -> value.list(maxSize, read));
+        Value value = find(name);
+        return value == null ? List.of() : value.list(maxSize, read);
     }
 
     /** A list with at least one entry. */
@@ -55,7 +59,15 @@ public final class Fields {
         return new InvalidFieldException(pathOf(name), reason);
     }
 
+    /** Allows a field without reading it. */
+    void ignore(String name) {
+        find(name);
+    }
+
     void refuseUnknown() {
+        if (knownAndPresent == object.size()) {
+            return;
+        }
         for (Map.Entry<String, JsonNode> field : object.properties()) {
             if (!known.contains(field.getKey())) {
                 throw invalid(field.getKey(), "is not a known field; these are: " + String.join(", ", known));
@@ -66,6 +78,9 @@ public final class Fields {
     private @Nullable Value find(String name) {
         known.add(name);
         JsonNode node = object.get(name);
+        if (node != null) {
+            knownAndPresent++;
+        }
         return node == null || node.isNull() ? null : new Value(node, pathOf(name));
     }
 

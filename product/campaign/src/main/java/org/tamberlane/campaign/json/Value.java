@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Money;
 
 /** One JSON value and its path. Each reader returns it as a type, or throws an error that names the path. */
@@ -49,18 +50,21 @@ public record Value(JsonNode node, String path) {
         if (text.length() > maxLength) {
             throw invalid("is longer than " + maxLength + " characters");
         }
-        for (int i = 0; i < text.length(); ) {
-            int codePoint = text.codePointAt(i);
-            if (codePoint == 0 || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            // Only a whole pair of surrogates is a character.
+            if (c == 0 || (Character.isSurrogate(c) && Character.isBmpCodePoint(text.codePointAt(i++)))) {
                 throw invalid("holds a character that is not valid in text");
             }
-            i += Character.charCount(codePoint);
         }
         return text;
     }
 
     /** A short name on one line, without the spaces around it. */
     public String line() {
+        if (isPlainWord(node.textValue())) {
+            return node.textValue();
+        }
         // Text copied from a web page brings no-break spaces, which would keep it from ever matching.
         String text = Normalizer.normalize(
                 text(MAX_LINE_LENGTH).replace('\u00a0', ' ').strip(), Normalizer.Form.NFC);
@@ -175,5 +179,18 @@ public record Value(JsonNode node, String path) {
         T value = read.apply(fields);
         fields.refuseUnknown();
         return value;
+    }
+
+    /** Most lines are visible ASCII, such as a domain, which needs no cleaning. */
+    private static boolean isPlainWord(@Nullable String text) {
+        if (text == null || text.isEmpty() || text.length() > MAX_LINE_LENGTH) {
+            return false;
+        }
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return true;
     }
 }
