@@ -70,6 +70,10 @@ final class LaneReader {
             answers.unanswered++;
             return;
         }
+        if (answer.status() == 204
+                && answer.endMicros() - answer.writtenMicros() <= Request.LEAST_TMAX_MILLIS * 1000L) {
+            return;
+        }
         Request request = workload.request(answer.stream(), answer.number());
         Timing timing = new Timing(
                 answer.sentMicros() * 1000,

@@ -31,7 +31,9 @@ public record Bench(Rig rig, WorkloadSpec workload, BenchOptions options, Consol
     }
 
     Plan plan(List<Target> targets, List<Phase> phases) {
-        return new Plan(workload, targets, rig.record(), phases).connections(options.connections);
+        return new Plan(workload, targets, rig.record(), phases)
+                .connections(options.connections)
+                .pipelineLosses();
     }
 
     static Phase phase(double rate, int seconds) {

@@ -77,6 +77,6 @@ final class Capacity {
                 bench.oneBidder(),
                 bench.rig().record(),
                 phases);
-        return bench.rig().play(plan.connections(bench.options().connections), Trial.Script.NONE);
+        return bench.rig().play(plan.connections(bench.options().connections).pipelineLosses(), Trial.Script.NONE);
     }
 }

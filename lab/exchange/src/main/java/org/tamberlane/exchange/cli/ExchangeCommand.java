@@ -104,7 +104,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             description = "How long to keep retrying notices at the end. Default: ${DEFAULT-VALUE}")
     private Duration drain;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 15,000 requests a second.")
+    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 20,000 requests a second.")
     private @Nullable Integer threads;
 
     @Option(

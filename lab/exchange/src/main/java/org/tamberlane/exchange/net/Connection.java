@@ -79,7 +79,7 @@ final class Connection implements Sockets.Listener {
             if (head == null || head.bodyEnd() > length) {
                 break;
             }
-            if (head.equals(ResponseHead.INVALID) || awaited.isEmpty()) {
+            if (head.status() < 0 || awaited.isEmpty()) {
                 close(Event.UNREADABLE);
                 return;
             }

@@ -21,7 +21,7 @@ public final class Pool {
     private final Limits limits;
     private final Text request = new Text();
     private final SequencedSet<Connection> all = new LinkedHashSet<>();
-    private final SequencedSet<Connection> free = new LinkedHashSet<>();
+    private final ArrayDeque<Connection> free = new ArrayDeque<>();
     private final ArrayDeque<Call> waiting = new ArrayDeque<>();
     private int extraConnections;
     private int dialling;
@@ -77,7 +77,9 @@ public final class Pool {
     }
 
     void answered(Connection connection) {
-        free.add(connection);
+        if (connection.awaited() == limits.depth() - 1) {
+            free.add(connection);
+        }
     }
 
     void closed(Connection connection, boolean wasEstablished) {

@@ -24,12 +24,16 @@ public final class Sockets implements AutoCloseable {
     private static final int SO_TIMESTAMPNS = 35;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_NODELAY = 1;
+    private static final int TCP_CONGESTION = 13;
     private static final int MSG_PEEK = 2;
     private static final int MSG_NOSIGNAL = 0x4000;
     private static final int EPOLL_CTL_ADD = 1;
     private static final int EPOLL_CTL_MOD = 3;
     private static final int EPOLLIN = 1;
     private static final int EPOLLOUT = 4;
+
+    /** With one small request under way there is nothing to pace, and this costs the least. */
+    private static final MemorySegment RENO = MemorySegment.ofArray(new byte[] {'r', 'e', 'n', 'o'});
 
     /** struct epoll_event is packed on x86-64 alone. */
     private static final int EVENT_INTS = System.getProperty("os.arch").equals("amd64") ? 3 : 4;
@@ -92,6 +96,7 @@ public final class Sockets implements AutoCloseable {
                 return -1;
             }
             int _ = (int) Libc.SETSOCKOPT.invokeExact(fd, IPPROTO_TCP, TCP_NODELAY, on, 4);
+            int _ = (int) Libc.SETSOCKOPT.invokeExact(fd, IPPROTO_TCP, TCP_CONGESTION, RENO, 4);
             int _ = (int) Libc.SETSOCKOPT.invokeExact(fd, SOL_SOCKET, SO_TIMESTAMPNS, on, 4);
             // Success and failure alike show in the next poll.
             int _ = (int) Libc.CONNECT.invokeExact(fd, MemorySegment.ofArray(sockaddr.array()), 28);

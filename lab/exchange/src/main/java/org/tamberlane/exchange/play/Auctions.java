@@ -13,6 +13,7 @@ import org.tamberlane.exchange.openrtb.ResponseBody;
 import org.tamberlane.exchange.openrtb.SeatBid;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Bid;
+import org.tamberlane.exchange.record.Bidder;
 import org.tamberlane.exchange.record.Event;
 import org.tamberlane.exchange.record.EventWriter;
 import org.tamberlane.exchange.record.Part;
@@ -32,9 +33,26 @@ final class Auctions {
     private final String idPrefix;
     private final List<Target> targets;
     private final List<Pool> pools = new ArrayList<>();
+
+    /** Two for each target: first that of ordinary losses, then that of final ones. */
+    private final List<Endpoint> endpoints = new ArrayList<>();
+
     private final EventWriter record;
     private final Notices notices;
     private int open;
+
+    /** Where one exchange's requests to one bidder go. The head ends with a length that is yet to be filled in. */
+    private record Endpoint(Bidder bidder, String exchange, String head) {
+        static Endpoint of(Target target, boolean finalLosses) {
+            String exchange = target.bidPaths().isEmpty() ? "" : target.exchangeFor(finalLosses);
+            return new Endpoint(
+                    target.bidder(),
+                    exchange,
+                    "POST " + target.bidPaths().get(exchange) + " HTTP/1.1\r\nHost: "
+                            + target.address().getHostString()
+                            + "\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: 0000\r\n\r\n");
+        }
+    }
 
     Auctions(Plan plan, Part part, Sockets sockets, EventWriter record, Notices notices) {
         this.workload = new Workload(plan.workload);
@@ -43,6 +61,8 @@ final class Auctions {
         this.record = record;
         this.notices = notices;
         for (Target target : targets) {
+            endpoints.add(Endpoint.of(target, false));
+            endpoints.add(Endpoint.of(target, true));
             int connections = target.bidPaths().isEmpty() ? 0 : Math.ceilDiv(plan.connections, plan.lanes);
             pools.add(new Pool(
                     sockets, target.address(), new Pool.Limits(connections, connections, 1, ANSWER_PATIENCE_MICROS)));
@@ -74,8 +94,7 @@ final class Auctions {
         private final Request request;
         private final String id;
         private final int targetIndex;
-        private final Target target;
-        private final String exchange;
+        private final Endpoint endpoint;
         private final long dueMicros;
         private final long sendByMicros;
 
@@ -83,8 +102,7 @@ final class Auctions {
             this.request = request;
             this.id = idPrefix + request.stream() + '-' + request.number();
             this.targetIndex = targetIndex;
-            this.target = targets.get(targetIndex);
-            this.exchange = target.exchangeFor(request.finalLosses());
+            this.endpoint = endpoints.get(2 * targetIndex + (request.finalLosses() ? 1 : 0));
             this.dueMicros = dueMicros;
             this.sendByMicros = sendByMicros;
         }
@@ -96,9 +114,7 @@ final class Auctions {
 
         @Override
         protected void write(Text out) {
-            out.add("POST ").add(target.bidPaths().getOrDefault(exchange, "/"));
-            out.add(" HTTP/1.1\r\nHost: ").add(target.address().getHostString());
-            out.add("\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: 0000\r\n\r\n");
+            out.add(endpoint.head());
             int bodyStart = out.length();
             RequestBody.write(workload.spec().seed(), id, request, out);
             out.patch(bodyStart - 4, out.length() - bodyStart);
@@ -152,6 +168,7 @@ final class Auctions {
 
         /** Only for the two exchanges of a local cluster is it known what a bid must carry. */
         private boolean hasFinalLosses(SeatBid sent) {
+            String exchange = endpoint.exchange();
             return exchange.equals(Target.FINAL_LOSSES) || (!exchange.equals(Target.DEFAULT) && sent.lurl() != null);
         }
 
@@ -160,8 +177,8 @@ final class Auctions {
             record.write(new Answer(
                     request.stream(),
                     request.number(),
-                    target.bidder(),
-                    exchange,
+                    endpoint.bidder(),
+                    endpoint.exchange(),
                     dueMicros,
                     sentMicros,
                     writtenMicros,

@@ -39,7 +39,7 @@ public final class Exchange implements AutoCloseable {
         }
         requireSockets(plan);
         plan.phases.forEach(phase -> new Routes(plan.targets, phase.avoidedRegions()));
-        var _ = new Workload(plan.workload).request(0, 0); // Builds the market's tables before the clock starts.
+        var _ = new Workload(plan.workload).request(0, 0); // Loads the workload's classes before the clock starts.
         var part = new Part(
                 Part.VERSION,
                 plan.generator,

@@ -20,7 +20,7 @@ import org.tamberlane.exchange.workload.Market;
  * little later changes no measurement.
  */
 final class Lane {
-    private static final long SHORTEST_SLEEP_MICROS = 100;
+    private static final long TURN_MICROS = 250;
     private static final long LONGEST_SLEEP_MICROS = 2000;
     private static final int REQUESTS_PER_TURN = 64;
     private static final int ORIGINS = Market.ORIGIN_SHARES.size();
@@ -101,10 +101,10 @@ final class Lane {
         for (Pool pool : pools) {
             pool.tend(nowMicros);
         }
-        // A little lag is slept through, so that one wake-up serves several requests.
-        if (!more && nextDueMicros > nowMicros - SHORTEST_SLEEP_MICROS) {
-            long sleepMicros = Math.clamp(nextDueMicros - nowMicros, SHORTEST_SLEEP_MICROS, LONGEST_SLEEP_MICROS);
-            LockSupport.parkNanos(sleepMicros * 1000);
+        // No request is held back for longer than a turn, and one wake-up serves all that fall due in it.
+        long wakeMicros = Math.min(nextDueMicros, nowMicros + LONGEST_SLEEP_MICROS) + TURN_MICROS;
+        if (!more) {
+            LockSupport.parkNanos((wakeMicros - WallClock.micros()) * 1000);
         }
     }
 

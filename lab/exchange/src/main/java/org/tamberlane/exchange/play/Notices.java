@@ -47,7 +47,7 @@ final class Notices {
         this.dice = dice;
         int most = Math.ceilDiv(plan.noticeConnections, plan.lanes);
         var winLimits = new Pool.Limits(plan.noticePipeline > 1 ? most : 1, most, plan.noticePipeline, PATIENCE_MICROS);
-        var lossLimits = new Pool.Limits(0, LOSS_CONNECTIONS, plan.noticePipeline, PATIENCE_MICROS);
+        var lossLimits = new Pool.Limits(0, LOSS_CONNECTIONS, plan.lossPipeline, PATIENCE_MICROS);
         for (Target target : targets) {
             winPools.add(new Pool(sockets, target.address(), winLimits));
             lossPools.add(new Pool(sockets, target.address(), lossLimits));

@@ -16,8 +16,9 @@ public final class Plan {
 
     static final int MAX_LANES = 256;
 
+    private static final int MAX_PIPELINE = 128;
     private static final int MAX_GENERATORS = 1_000_000;
-    private static final int RATE_PER_LANE = 15_000;
+    private static final int RATE_PER_LANE = 20_000;
 
     final WorkloadSpec workload;
     final List<Target> targets;
@@ -28,6 +29,7 @@ public final class Plan {
     int connections = DEFAULT_CONNECTIONS;
     int noticeConnections = DEFAULT_NOTICE_CONNECTIONS;
     int noticePipeline = 1;
+    int lossPipeline = 1;
     Duration drain = Duration.ofSeconds(30);
     OptionalInt origin = OptionalInt.empty();
 
@@ -68,7 +70,14 @@ public final class Plan {
     /** At most, for win notices, to each bidder; and how many notices each carries at a time. */
     public Plan noticeConnections(int count, int pipeline) {
         noticeConnections = within("notice connections", count, 1, 60_000);
-        noticePipeline = within("the notice pipeline", pipeline, 1, 128);
+        noticePipeline = within("the notice pipeline", pipeline, 1, MAX_PIPELINE);
+        lossPipeline = Math.max(lossPipeline, pipeline);
+        return this;
+    }
+
+    /** Pipelines loss notices, which are too many for a connection each, whatever is set for wins. */
+    public Plan pipelineLosses() {
+        lossPipeline = MAX_PIPELINE;
         return this;
     }
 

@@ -1,12 +1,14 @@
 package org.tamberlane.exchange.summary;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Event;
 import org.tamberlane.exchange.record.EventReader;
@@ -22,23 +24,17 @@ public final class Series {
 
     private Series() {}
 
+    /** Reads the lanes in parallel. */
     public static Series read(Path record, Part part) throws IOException {
-        var series = new Series();
-        var recording = new Recording(record, List.of(part));
-        var workload = new Workload(part.workload());
-        for (int lane = 0; lane < part.lanes(); lane++) {
-            try (EventReader reader = recording.read(part, lane)) {
-                for (Event event = reader.next(); event != null; event = reader.next()) {
-                    Tally second =
-                            series.second((int) Math.max(0, (event.dueMicros() - part.startMicros()) / 1_000_000));
-                    switch (event) {
-                        case Answer answer -> second.add(answer, isOnTime(answer, workload));
-                        case Notice notice -> second.add(notice);
-                    }
-                }
-            }
+        try {
+            return IntStream.range(0, part.lanes())
+                    .parallel()
+                    .mapToObj(lane -> readLane(record, part, lane))
+                    .reduce(Series::add)
+                    .orElseThrow();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        return series;
     }
 
     /** Where a part's series is kept. */
@@ -74,6 +70,30 @@ public final class Series {
             csv.append(row.values().stream().map(String::valueOf).collect(Collectors.joining(",", second + ",", "\n")));
         }
         return csv.toString();
+    }
+
+    private static Series readLane(Path record, Part part, int lane) {
+        var series = new Series();
+        var workload = new Workload(part.workload());
+        try (EventReader reader = new Recording(record, List.of(part)).read(part, lane)) {
+            for (Event event = reader.next(); event != null; event = reader.next()) {
+                Tally second = series.second((int) Math.max(0, (event.dueMicros() - part.startMicros()) / 1_000_000));
+                switch (event) {
+                    case Answer answer -> second.add(answer, isOnTime(answer, workload));
+                    case Notice notice -> second.add(notice);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return series;
+    }
+
+    private Series add(Series other) {
+        for (int second = 0; second < other.length(); second++) {
+            second(second).add(other.seconds.get(second));
+        }
+        return this;
     }
 
     private Tally second(int second) {

@@ -1,10 +1,11 @@
 package org.tamberlane.exchange.workload;
 
+import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** The names that requests and campaigns share. Lists that are drawn by rank have the most popular first. */
 public final class Market {
@@ -21,6 +22,9 @@ public final class Market {
     static final List<String> SIZES =
             List.of("300x250", "728x90", "320x50", "160x600", "300x600", "970x250", "320x100", "336x280");
 
+    private static final List<String> TOPICS =
+            List.of("news", "recipes", "sport", "weather", "games", "finance", "travel");
+
     static final List<String> PROPERTIES = names(100_000, Market::propertyName);
 
     /** Segments that advertisers buy. The first is the hot campaign's. */
@@ -30,7 +34,7 @@ public final class Market {
     static final List<String> UNSOLD_SEGMENTS = names(20_000, rank -> "dp" + (100_000 + rank));
 
     static final List<String> ADVERTISERS = names(4_000, rank -> "brand" + rank);
-    static final List<String> ADVERTISER_DOMAINS = names(4_000, rank -> ADVERTISERS.get(rank) + ".example");
+    static final List<String> ADVERTISER_DOMAINS = names(4_000, rank -> "brand" + rank + ".example");
 
     /** The first category and the first advertiser are never blocked. */
     static final List<String> CATEGORIES = names(22, rank -> "IAB" + (rank + 1));
@@ -46,13 +50,23 @@ public final class Market {
     }
 
     private static String propertyName(int rank) {
-        String topic = List.of("news", "recipes", "sport", "weather", "games", "finance", "travel")
-                .get(rank % 7);
+        String topic = TOPICS.get(rank % TOPICS.size());
         return isApp(rank) ? "example." + topic + ".app" + rank : topic + rank + ".example";
     }
 
+    /** Spelling a name anew costs less than the cache misses of a table. */
     private static List<String> names(int count, IntFunction<String> name) {
-        return IntStream.range(0, count).mapToObj(name).toList();
+        return new AbstractList<>() {
+            @Override
+            public String get(int rank) {
+                return name.apply(Objects.checkIndex(rank, count));
+            }
+
+            @Override
+            public int size() {
+                return count;
+            }
+        };
     }
 
     private static List<String> weighted(Map<String, Integer> weights) {

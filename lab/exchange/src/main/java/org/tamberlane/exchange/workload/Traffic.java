@@ -80,10 +80,15 @@ final class Traffic {
     /** Up to {@code draws} different names by Zipf's law, never the first. */
     private static List<String> ranked(Dice dice, List<String> names, int draws) {
         var drawn = new ArrayList<String>(draws + 1);
+        int[] ranks = new int[draws];
         for (int i = 0; i < draws; i++) {
-            String name = names.get(dice.zipf(1, names.size()));
-            if (!drawn.contains(name)) {
-                drawn.add(name);
+            ranks[i] = dice.zipf(1, names.size());
+            int first = 0;
+            while (ranks[first] != ranks[i]) {
+                first++;
+            }
+            if (first == i) {
+                drawn.add(names.get(ranks[i]));
             }
         }
         return drawn;
