@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +40,15 @@ public final class Replica<R> implements Closeable {
     /** Past the start of a log, so that a leader sends the seed to a replica that comes with an empty disk. */
     private static final long SEED_INDEX = 1_000;
 
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
+
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
     private final RaftServer server;
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final Map<String, Prober> probersByPeer = new TreeMap<>();
+    private final Thread watch;
     private volatile boolean running;
 
     /**
@@ -85,6 +89,7 @@ public final class Replica<R> implements Closeable {
         settings.members().keySet().stream()
                 .filter(member -> !member.equals(settings.name()))
                 .forEach(peer -> probersByPeer.put(peer, transport.probe(peer)));
+        watch = Thread.startVirtualThread(this::watchRaft);
     }
 
     /** Declares that this replica's empty logs are a new cluster's. Without that, a replica only ever joins one. */
@@ -126,6 +131,7 @@ public final class Replica<R> implements Closeable {
     @Override
     public void close() throws IOException {
         running = false;
+        watch.interrupt();
         probersByPeer.values().forEach(Prober::close);
         server.close();
     }
@@ -172,6 +178,18 @@ public final class Replica<R> implements Closeable {
             throw new CorruptedFileException(folder.snapshots().toFile(), "the log does not go on from entry " + saved);
         }
         return machine;
+    }
+
+    /** When its applying or its writing thread throws, Ratis has that thread wait for itself to end, and tells nobody. */
+    private void watchRaft() {
+        try {
+            while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
+                Thread.sleep(WATCH_INTERVAL);
+            }
+            fail(new IOException("Raft stopped, because of the error logged above"));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void fail(Throwable cause) {

@@ -108,6 +108,11 @@ public final class ReplicatedLog<R> {
         guard.standInFor(RaftPeerId.valueOf(leader));
     }
 
+    /** Has a listener called, on one of Raft's threads, whenever this replica learns of a new leader. It must not block. */
+    public void onNewLeader(Runnable listener) {
+        machine.onNewLeader(listener);
+    }
+
     /** How long ago this replica last heard from a leader. */
     public Duration leaderSilence() {
         return guard.leaderSilence();
@@ -145,6 +150,10 @@ public final class ReplicatedLog<R> {
                 division.getRaftLog().getLastCommittedIndex(),
                 info.getLastAppliedIndex(),
                 members);
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
     }
 
     private CompletableFuture<RaftClientReply> submit(long callId, RaftClientRequest.Type type, Message message) {

@@ -6,9 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -16,6 +18,8 @@ import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -45,6 +49,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private final long snapshotEveryBytes;
     private final Consumer<Throwable> onFailure;
     private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
+    private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final Object publishing = new Object();
     private long bytesSinceSnapshot;
     private @Nullable Thread snapshotWriter;
@@ -77,6 +82,10 @@ final class ShardMachine<R> extends BaseStateMachine {
         if (result != null) {
             result.completeExceptionally(new IOException("this replica no longer leads; the entry may yet commit"));
         }
+    }
+
+    void onNewLeader(Runnable listener) {
+        leaderListeners.add(listener);
     }
 
     boolean isWhole() {
@@ -140,6 +149,11 @@ final class ShardMachine<R> extends BaseStateMachine {
     @Override
     public StateMachineStorage getStateMachineStorage() {
         return snapshots;
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+        leaderListeners.forEach(Runnable::run);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.List;
 final class Numbers implements ReplicatedState<Integer> {
     private final List<Integer> numbers = new ArrayList<>();
     private int restores;
+    volatile boolean failsSnapshots;
 
     synchronized List<Integer> all() {
         return List.copyOf(numbers);
@@ -29,6 +30,9 @@ final class Numbers implements ReplicatedState<Integer> {
 
     @Override
     public Snapshot beginSnapshot() {
+        if (failsSnapshots) {
+            throw new IllegalStateException("broken on purpose");
+        }
         List<Integer> copy = all();
         return out -> {
             DataOutputStream data = new DataOutputStream(out);

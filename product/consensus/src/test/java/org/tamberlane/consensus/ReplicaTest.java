@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,6 +207,34 @@ class ReplicaTest {
 
         cluster.commit(1, 4);
         cluster.assertNothingLost();
+    }
+
+    @Test
+    void anErrorThatStopsRaftsApplyingThreadIsReported() throws Exception {
+        cluster.snapshotEveryBytes = 1;
+        cluster.members.keySet().retainAll(List.of("a"));
+        cluster.found().start("a");
+        cluster.state("a").failsSnapshots = true;
+
+        cluster.commit(1, 4);
+
+        await().atMost(PATIENCE).until(() -> !cluster.failures.isEmpty());
+        assertThat(cluster.failures.getFirst()).hasMessageContaining("Raft stopped");
+    }
+
+    @Test
+    void everyReplicaIsToldOfANewLeader() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        String leader = cluster.leader();
+        String[] followers = cluster.followers();
+        Set<String> told = ConcurrentHashMap.newKeySet();
+        Stream.of(followers).forEach(name -> cluster.log(name).onNewLeader(() -> told.add(name)));
+
+        cluster.stop(leader);
+
+        await().atMost(PATIENCE).untilAsserted(() -> assertThat(told).containsExactlyInAnyOrder(followers));
     }
 
     private void assertNoLeaderForAWhile() {

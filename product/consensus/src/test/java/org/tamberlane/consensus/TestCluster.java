@@ -43,7 +43,7 @@ final class TestCluster implements AutoCloseable {
     private final ReplicaSettings.Tls tls;
     private final Map<String, Replica<Integer>> replicas = new ConcurrentHashMap<>();
     private final Map<String, Numbers> states = new ConcurrentHashMap<>();
-    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<Integer> acknowledged = new ArrayList<>();
 
     TestCluster(Path folder) throws Exception {
