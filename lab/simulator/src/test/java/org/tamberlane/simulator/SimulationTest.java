@@ -45,6 +45,12 @@ class SimulationTest {
     }
 
     @Test
+    void theWallTimeIsCurrentInRunsThatEndJustAfterAnOutage() {
+        assertThat(run(48680608410529L, 0).failure()).isNull();
+        assertThat(run(25674227442225L, 0).failure()).isNull();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed = 0; seed < 10; seed++) {
             Simulation.Outcome first = run(seed, 4);

@@ -14,6 +14,7 @@ import org.tamberlane.escrow.message.Message.Leads;
 public final class LedgerNode extends Node {
     private static final long ANNOUNCE_MILLIS = 250;
     private static final long WALL_TIME_MILLIS = 1_000;
+    private static final long WALL_TIME_RETRY_MILLIS = 200;
 
     private record Term(long number, Leader leader) {}
 
@@ -54,9 +55,16 @@ public final class LedgerNode extends Node {
         }
     }
 
+    /** Says whether the shard had a leader to send it to. */
+    boolean reportWallTime(ShardLog shard) {
+        List<String> members = world.ledgers().stream().map(Node::name).toList();
+        return shard.forward(this, new Command.WallTime(name(), world.wallMillis() + wallErrorMillis, members));
+    }
+
     @Override
     void onStart() {
         termByShard.clear();
+        nextWallTimeMillis = 0;
     }
 
     @Override
@@ -70,10 +78,11 @@ public final class LedgerNode extends Node {
                     world.brokers().forEach(broker -> send(broker.name(), new Leads(shard, term.number))));
         }
         if (now >= nextWallTimeMillis) {
-            nextWallTimeMillis = now + WALL_TIME_MILLIS;
-            List<String> members = world.ledgers().stream().map(Node::name).toList();
-            var time = new Command.WallTime(name(), world.wallMillis() + wallErrorMillis, members);
-            world.shards().forEach(shard -> shard.forward(this, time));
+            boolean sent = true;
+            for (ShardLog shard : world.shards()) {
+                sent &= reportWallTime(shard);
+            }
+            nextWallTimeMillis = now + (sent ? WALL_TIME_MILLIS : WALL_TIME_RETRY_MILLIS);
         }
     }
 

@@ -73,10 +73,13 @@ public final class ShardLog {
         }
     }
 
-    void forward(LedgerNode from, Command command) {
-        if (leader != null && leader.isRunning() && world.network().connects(from, leader)) {
+    boolean forward(LedgerNode from, Command command) {
+        boolean reached =
+                leader != null && leader.isRunning() && world.network().connects(from, leader);
+        if (reached) {
             append(term, List.of(command));
         }
+        return reached;
     }
 
     private void enqueue(LedgerNode from, List<Command> entry, boolean fromAdmin) {
@@ -137,6 +140,7 @@ public final class ShardLog {
         replicas.handOver();
         leader = elected;
         elected.lead(shard, ++term, books());
+        world.ledgers().stream().filter(Node::isRunning).forEach(replica -> replica.reportWallTime(this));
         submitted.forEach(command -> enqueue(elected, List.of(command), true));
     }
 

@@ -70,6 +70,14 @@ public final class Peers {
         }
     }
 
+    /** Makes a call and ignores its answer. */
+    public void tell(String peer, PeerCall.Kind kind, int shard, byte[] body) throws IOException {
+        Link link = linksByName.get(peer);
+        if (link == null || !link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body).encode())) {
+            throw new IOException("the link to " + peer + " is closed or full");
+        }
+    }
+
     private final class Answers implements LinkListener {
         private final String peer;
 

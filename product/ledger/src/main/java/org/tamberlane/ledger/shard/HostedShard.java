@@ -72,7 +72,7 @@ public final class HostedShard implements Shard {
     }
 
     /** Tries once. After an exception the command may still commit. */
-    public Result submitOnce(Command command) throws IOException, InterruptedException {
+    private Result submitOnce(Command command) throws IOException, InterruptedException {
         String leaderName = leaderName();
         if (leaderName.equals(self)) {
             return commitHere(command);
@@ -80,6 +80,16 @@ public final class HostedShard implements Shard {
         byte[] bytes = CommandCodec.encode(List.of(command));
         return ResultCodec.decode(peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), bytes, COMMIT_TIMEOUT))
                 .getFirst();
+    }
+
+    /** Passes a wall time to the leader, and waits for nothing: the leader may be one that will never answer. */
+    void report(Command.WallTime time) throws IOException {
+        String leaderName = leaderName();
+        if (leaderName.equals(self)) {
+            leader.report(time);
+        } else {
+            peers.tell(leaderName, PeerCall.Kind.SUBMIT, books.shard(), CommandCodec.encode(List.of(time)));
+        }
     }
 
     @Override
@@ -181,6 +191,10 @@ public final class HostedShard implements Shard {
     }
 
     private Result commitHere(Command command) throws IOException, InterruptedException {
+        if (command instanceof Command.WallTime time) {
+            leader.report(time);
+            return Result.DONE;
+        }
         try {
             return leader.submit(command).get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {

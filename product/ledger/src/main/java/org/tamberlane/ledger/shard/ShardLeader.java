@@ -2,11 +2,14 @@ package org.tamberlane.ledger.shard;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -47,6 +50,7 @@ public final class ShardLeader {
     private final Inbound brokers;
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
+    private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
     private final AtomicInteger entriesInFlight = new AtomicInteger();
     private final AtomicInteger noticesInFlight = new AtomicInteger();
     private volatile @Nullable Office office;
@@ -104,6 +108,11 @@ public final class ShardLeader {
                 : append(held.term(), CommandCodec.encode(List.of(command))).thenApply(List::getFirst);
     }
 
+    /** Logs a wall time with the next entry, which may be this replica's first as leader. */
+    void report(Command.WallTime time) {
+        wallTimeByReplica.put(time.replica(), time);
+    }
+
     private void tick() {
         lastEntryWasLarge = false;
         Office held = holdOffice();
@@ -138,9 +147,12 @@ public final class ShardLeader {
         for (Received next = inbox.poll(); next != null; next = inbox.poll()) {
             leader.receive(next.peer(), next.message());
         }
-        return entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT
-                ? leader.poll(System.nanoTime(), MOST_NOTICES_IN_FLIGHT - noticesInFlight.get())
-                : List.of();
+        List<Command> entry = new ArrayList<>();
+        if (entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT) {
+            wallTimeByReplica.keySet().forEach(replica -> entry.add(wallTimeByReplica.remove(replica)));
+            entry.addAll(leader.poll(System.nanoTime(), MOST_NOTICES_IN_FLIGHT - noticesInFlight.get()));
+        }
+        return entry;
     }
 
     private @Nullable Office holdOffice() {
@@ -149,6 +161,7 @@ public final class ShardLeader {
         if (held != null && !term.equals(OptionalLong.of(held.term()))) {
             LOG.info("No longer leading shard {}", books.shard());
             office = null;
+            wallTimeByReplica.clear();
         }
         if (office == null && term.isPresent()) {
             takeOffice(term.getAsLong());

@@ -1,25 +1,32 @@
 package org.tamberlane.ledger.shard;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.command.Command;
 
-/** Logs this replica's wall time each second. The books start a day when most replicas have passed its midnight. */
+/**
+ * Logs this replica's wall time each second, and at once under a new leader, whose books may be an outage behind. The
+ * books start a day when most replicas have passed its midnight.
+ */
 public final class WallClock {
     private static final Logger LOG = LoggerFactory.getLogger(WallClock.class);
     private static final long SECOND_MILLIS = 1000;
     /** No campaign can start before a majority has reported, so a report that fails is soon made again. */
-    private static final Duration RETRY = Duration.ofMillis(200);
+    private static final long RETRY_MILLIS = 200;
 
+    private final Semaphore newLeaders = new Semaphore(0);
     private final Thread thread;
 
     public WallClock(String self, HostedShard shard) {
+        shard.log().onNewLeader(newLeaders::release);
         thread = Thread.startVirtualThread(() -> {
             try {
                 while (true) {
-                    report(self, shard);
+                    var _ = newLeaders.tryAcquire(report(self, shard), TimeUnit.MILLISECONDS);
+                    newLeaders.drainPermits();
                 }
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
@@ -31,15 +38,16 @@ public final class WallClock {
         thread.interrupt();
     }
 
-    private static void report(String self, HostedShard shard) throws InterruptedException {
+    /** Returns the milliseconds until the next report. */
+    private static long report(String self, HostedShard shard) {
         try {
-            shard.submitOnce(new Command.WallTime(
+            shard.report(new Command.WallTime(
                     self, System.currentTimeMillis(), shard.log().status().members()));
             // On the second, since midnights are.
-            Thread.sleep(SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS));
+            return SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS);
         } catch (IOException e) {
             LOG.debug("Could not log the wall time", e);
-            Thread.sleep(RETRY);
+            return RETRY_MILLIS;
         }
     }
 }
