@@ -10,8 +10,6 @@ import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.IndexedCampaign;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.MalformedRequest;
-import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
@@ -34,7 +32,6 @@ public final class Auctioneer<T> {
     private final Opportunity opportunity = new Opportunity(request);
     private final Fit fit = new Fit();
     private final Bid<T> bid = new Bid<>(opportunity, fit);
-    private final Text setting = new Text();
     private final IntArrayList refusedSlots = new IntArrayList();
     private final Buyer<T> buyer;
     private final int winWindowSeconds;
@@ -84,7 +81,7 @@ public final class Auctioneer<T> {
         if (!requestIsValid) {
             throw new IllegalStateException("no valid request has been read");
         }
-        setScene(exchange, wallMillis);
+        opportunity.open(exchange, wallMillis);
         NoBidReason refusal = refusalOfRequest();
         if (refusal != null) {
             noBidReason = refusal;
@@ -118,12 +115,6 @@ public final class Auctioneer<T> {
     /** After {@link #bid} has made none. */
     public NoBidReason noBidReason() {
         return noBidReason;
-    }
-
-    private void setScene(ExchangeSettings exchange, long wallMillis) {
-        opportunity.exchange = Kind.EXCHANGE.key(setting.copy(exchange.name()));
-        opportunity.seat = Kind.SEAT.key(setting.copy(Objects.requireNonNullElse(exchange.seat(), "")));
-        opportunity.wallMillis = wallMillis;
     }
 
     private @Nullable NoBidReason refusalOfRequest() {
@@ -167,10 +158,10 @@ public final class Auctioneer<T> {
             if (buyer.reserve(bid)) {
                 writer.add(bid, opportunity.imp, campaign.text(fit.creativeIndex), fit, exchange);
                 buyer.countMatches(campaign.attachment, MatchOutcome.BID, 1);
-                winningSlot = candidates.slot();
+                winningSlot = campaign.slot();
                 break;
             }
-            refusedSlots.add(candidates.slot());
+            refusedSlots.add(campaign.slot());
         }
         int weight = sampler.nextWeight(opportunity.wallMillis);
         if (weight > 0) {
@@ -189,10 +180,10 @@ public final class Auctioneer<T> {
         for (IndexedCampaign<T> campaign = candidates.nextInSample();
                 campaign != null;
                 campaign = candidates.nextInSample()) {
-            int slot = candidates.slot();
+            int slot = campaign.slot();
             if (slot != winningSlot && campaign.rules.match(opportunity, random, fit)) {
                 boolean outbid = winningSlot >= 0
-                        && Candidates.isFunded(fundedSlots, slot)
+                        && Candidates.hasSlot(fundedSlots, slot)
                         && Arrays.binarySearch(refusedSlots.elements(), 0, refused, slot) < 0;
                 buyer.countMatches(campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, (int)
                         Math.min((long) weight * candidates.sampleWeight(), Integer.MAX_VALUE));

@@ -1,26 +1,31 @@
 package org.tamberlane.auction.index;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.campaign.Offer;
 
 /**
  * All campaigns, filed so that an imp meets only those that could match it, dearest first. Immutable, and shared by all
- * bidding threads once safely published. An edit makes a new index, which copies the few {@link Postings} that change
- * and shares the rest.
+ * bidding threads once safely published.
+ *
+ * <p>It is a stack of {@link Layer}s, each much smaller than the one below. An edit makes a new index, which shares the
+ * large layers, hides the campaigns in them that have changed, and files those anew together with the small layers.
  *
  * @param <T> whatever the caller wants back with each campaign
  */
 public final class CampaignIndex<T> {
-    /** Keys are spread over this many hash tables, so that an edit copies only small ones. */
-    private static final int TABLES = 1024;
+    /** A layer is merged with those above it unless it is this many times their size. */
+    private static final int LAYER_RATIO = 4;
+
+    /** Filing this many takes about as long as an edit's other work. */
+    private static final int SMALL_LAYER = 256;
+
+    /** {@link #tidied} rewrites the bottom layer only once one in this many of its campaigns has changed. */
+    private static final int TIDY_RATIO = 32;
 
     /**
      * A campaign to add, replace or remove.
@@ -30,129 +35,77 @@ public final class CampaignIndex<T> {
      */
     public record Entry<T>(int slot, T attachment, @Nullable Offer offer) {}
 
-    private final List<Long2ObjectOpenHashMap<long[]>> tables;
-    private final List<@Nullable IndexedCampaign<T>> bySlot;
-    private final KeyFilter filter;
-    private final int size;
+    /** The largest first. */
+    final Layer<T>[] layers;
 
-    private CampaignIndex(
-            List<Long2ObjectOpenHashMap<long[]>> tables,
-            List<@Nullable IndexedCampaign<T>> bySlot,
-            KeyFilter filter,
-            int size) {
-        this.filter = filter;
-        this.tables = tables;
-        this.bySlot = bySlot;
-        this.size = size;
+    @SuppressWarnings("unchecked")
+    private CampaignIndex(List<Layer<T>> layers) {
+        this.layers = (Layer<T>[]) layers.toArray(new Layer<?>[0]);
     }
 
     public static <T> CampaignIndex<T> empty() {
-        return new CampaignIndex<>(
-                new ArrayList<>(Collections.nCopies(TABLES, new Long2ObjectOpenHashMap<>(0))),
-                new ArrayList<>(),
-                KeyFilter.EMPTY,
-                0);
+        return new CampaignIndex<>(List.of());
     }
 
     public int size() {
+        int size = 0;
+        for (Layer<T> layer : layers) {
+            size += layer.size;
+        }
         return size;
     }
 
-    /** Null if the slot is empty. */
-    public @Nullable T attachment(int slot) {
-        IndexedCampaign<T> campaign = slot < bySlot.size() ? bySlot.get(slot) : null;
-        return campaign == null ? null : campaign.attachment;
-    }
-
-    /** This index after the given changes. Of several for one slot, the last counts. */
-    public CampaignIndex<T> with(Collection<Entry<T>> changes) {
-        List<@Nullable IndexedCampaign<T>> newBySlot = new ArrayList<>(bySlot);
-        BitSet changedSlots = new BitSet();
+    /**
+     * This index after the given changes. Of several for one slot, the last counts. It goes over them once and keeps no
+     * offer, so they may be decoded on the way.
+     */
+    public CampaignIndex<T> with(Iterable<Entry<T>> changes) {
+        var scratch = new Clauses();
+        var changedSlots = new BitSet();
+        var addedBySlot = new Int2ObjectOpenHashMap<IndexedCampaign<T>>();
         for (Entry<T> change : changes) {
             Offer offer = change.offer();
-            while (newBySlot.size() <= change.slot()) {
-                newBySlot.add(null);
+            if (offer == null) {
+                addedBySlot.remove(change.slot());
+            } else {
+                addedBySlot.put(
+                        change.slot(), new IndexedCampaign<>(change.slot(), change.attachment(), offer, scratch));
             }
-            newBySlot.set(
-                    change.slot(),
-                    offer == null ? null : new IndexedCampaign<>(change.slot(), change.attachment(), offer));
             changedSlots.set(change.slot());
         }
-        List<IndexedCampaign<T>> removed = campaignsIn(changedSlots, bySlot);
-        List<IndexedCampaign<T>> added = campaignsIn(changedSlots, newBySlot);
-        Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additions = additionsByKey(removed, added);
-        List<Long2ObjectOpenHashMap<long[]>> newTables = refile(additions, changedSlots);
-        LongArrayList newKeys =
-                LongArrayList.toList(additions.keySet().longStream().filter(key -> postings(key).length == 0));
-        KeyFilter newFilter = filter.with(
-                newKeys, newTables.stream().map(Long2ObjectOpenHashMap::keySet).toList());
-        return new CampaignIndex<>(newTables, newBySlot, newFilter, size - removed.size() + added.size());
-    }
-
-    /** False for most keys that have no postings, and cheaper than asking for them. */
-    boolean mayHavePostings(long key) {
-        return filter.mayContain(key);
-    }
-
-    long[] postings(long key) {
-        return tables.get(table(key)).getOrDefault(key, Postings.NONE);
-    }
-
-    IndexedCampaign<T> campaign(int slot) {
-        return Objects.requireNonNull(bySlot.get(slot));
-    }
-
-    private static <T> List<IndexedCampaign<T>> campaignsIn(BitSet slots, List<@Nullable IndexedCampaign<T>> bySlot) {
-        List<IndexedCampaign<T>> campaigns = new ArrayList<>();
-        for (int slot = slots.nextSetBit(0); slot >= 0 && slot < bySlot.size(); slot = slots.nextSetBit(slot + 1)) {
-            IndexedCampaign<T> campaign = bySlot.get(slot);
-            if (campaign != null) {
-                campaigns.add(campaign);
-            }
+        List<Layer<T>> kept = new ArrayList<>();
+        for (Layer<T> layer : layers) {
+            kept.add(layer.without(changedSlots));
         }
-        return campaigns;
-    }
-
-    /** The new campaigns, if any, for each key whose list changes. */
-    private static <T> Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additionsByKey(
-            List<IndexedCampaign<T>> removed, List<IndexedCampaign<T>> added) {
-        Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additions = new Long2ObjectOpenHashMap<>();
-        for (IndexedCampaign<T> campaign : removed) {
-            for (long key : campaign.anchors) {
-                additions.computeIfAbsent(key, _ -> new ArrayList<>());
-            }
+        List<IndexedCampaign<T>> top = new ArrayList<>(addedBySlot.values());
+        while (!kept.isEmpty() && kept.getLast().size <= Math.max(SMALL_LAYER, LAYER_RATIO * top.size())) {
+            kept.removeLast().addTo(top);
         }
-        added.sort((a, b) -> Long.compare(b.rank, a.rank));
-        for (IndexedCampaign<T> campaign : added) {
-            for (long key : campaign.anchors) {
-                additions.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(campaign);
-            }
+        return stack(kept, top);
+    }
+
+    /** The same campaigns in at most two layers, which makes look-ups quicker. Worth it once a run of edits has ended. */
+    public CampaignIndex<T> tidied() {
+        if (layers.length == 0) {
+            return this;
         }
-        return additions;
+        Layer<T> bottom = layers[0];
+        boolean keepsBottom = size() - bottom.size + bottom.replacedCount() <= bottom.size / TIDY_RATIO;
+        if (keepsBottom && layers.length <= 2) {
+            return this;
+        }
+        List<IndexedCampaign<T>> top = new ArrayList<>();
+        for (int i = keepsBottom ? 1 : 0; i < layers.length; i++) {
+            layers[i].addTo(top);
+        }
+        return stack(keepsBottom ? List.of(bottom) : List.of(), top);
     }
 
-    private List<Long2ObjectOpenHashMap<long[]>> refile(
-            Long2ObjectOpenHashMap<List<IndexedCampaign<T>>> additionsByKey, BitSet changedSlots) {
-        List<Long2ObjectOpenHashMap<long[]>> newTables = new ArrayList<>(tables);
-        BitSet copied = new BitSet(TABLES);
-        additionsByKey.long2ObjectEntrySet().fastForEach(additions -> {
-            long key = additions.getLongKey();
-            int table = table(key);
-            if (!copied.get(table)) {
-                newTables.set(table, tables.get(table).clone());
-                copied.set(table);
-            }
-            long[] merged = Postings.merge(postings(key), changedSlots, additions.getValue());
-            if (merged.length == 0) {
-                newTables.get(table).remove(key);
-            } else {
-                newTables.get(table).put(key, merged);
-            }
-        });
-        return newTables;
-    }
-
-    private static int table(long key) {
-        return (int) (key >>> Integer.SIZE) & (TABLES - 1);
+    private static <T> CampaignIndex<T> stack(List<Layer<T>> below, List<IndexedCampaign<T>> top) {
+        List<Layer<T>> layers = new ArrayList<>(below);
+        if (!top.isEmpty()) {
+            layers.add(new Layer<>(top));
+        }
+        return new CampaignIndex<>(layers);
     }
 }

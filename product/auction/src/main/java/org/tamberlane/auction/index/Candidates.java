@@ -1,96 +1,72 @@
 package org.tamberlane.auction.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
-import org.tamberlane.auction.key.Kind;
-import org.tamberlane.auction.request.Context;
-import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.rules.Opportunity;
 
 /**
- * Walks the campaigns that might match an imp: each once, dearest first, and those of equal price in random order. It
- * merges the posting lists of the imp's keys lazily, so the cheap end of a list is read only if it is needed. Reused by
- * one thread.
+ * Walks the campaigns that might match an imp: each once, dearest first, and those of equal price in random order. A
+ * <em>list</em> is the postings of one of the imp's keys in one layer. Lists are merged lazily, so the cheap end of one
+ * is read only if it is needed. Reused by one thread.
  */
 public final class Candidates<T> {
     /** A sample takes this many entries from a longer list, so that its cost does not grow with the index. */
     private static final int SAMPLED_PER_LIST = 32;
 
     private final SplittableRandom random;
+    private final ImpKeys imp = new ImpKeys();
 
-    /** The unread rest of each list: a price no lower than its next candidate's, with the list's number as the slot. */
-    private final LongHeapPriorityQueue heads = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
+    /** For each list with a candidate left, that candidate's price with the list's number as the slot, inverted. */
+    private final LongHeapPriorityQueue heads = new LongHeapPriorityQueue();
 
-    private final ObjectArrayList<long[]> lists = new ObjectArrayList<>();
-    private final LongArrayList listKeys = new LongArrayList();
-    private final IntArrayList positions = new IntArrayList();
+    /** Those at the current price that have not been handed out: the layer in the high half, the ordinal in the low. */
+    private final LongArrayList tied = new LongArrayList();
 
-    /** The slots at the current price that have not been handed out. */
-    private final IntArrayList tied = new IntArrayList();
+    // By list.
+    private long[] keys = {};
+    private int[] layerNumbers = {};
+    private int[] positions = {};
+    private int listCount;
 
-    private final Fingerprints fingerprints = new Fingerprints();
-    private CampaignIndex<T> index = CampaignIndex.empty();
+    private Layer<T>[] layers = CampaignIndex.<T>empty().layers;
     private long[] fundedSlots = {};
-    private long signature;
     private long lowestRank;
-    private int slot;
 
-    /** False while going over keys whose campaigns a private auction shuts out. */
-    private boolean takesCandidates;
+    /** Keeps the compiler from dropping reads that are made only to fetch their memory. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetched;
 
     private int sampledList;
     private int sampledAt;
+    private int sampledEnd;
     private int sampleStride;
 
     public Candidates(SplittableRandom random) {
         this.random = random;
     }
 
-    public static boolean isFunded(long[] fundedSlots, int slot) {
-        int word = slot / Long.SIZE;
-        return word < fundedSlots.length && (fundedSlots[word] >>> slot & 1) != 0;
+    /** Whether a bitmap over slots has this one. Slots past its end are not in it. */
+    public static boolean hasSlot(long[] slots, int slot) {
+        int word = slot >>> 6;
+        return word < slots.length && (slots[word] >>> slot & 1) != 0;
     }
 
     /** Starts a walk over the funded campaigns. */
     public void start(CampaignIndex<T> index, Opportunity opportunity, long[] fundedSlots) {
-        this.index = index;
+        this.layers = index.layers;
         this.fundedSlots = fundedSlots;
-        Context context = opportunity.request.context;
-        signature = Signature.of(opportunity.imp, context);
-        lowestRank = Postings.lowestRank(opportunity.lowestFloorCpmNanos());
+        lowestRank = Rank.lowest(opportunity.lowestFloorCpmNanos());
+        imp.read(opportunity);
         heads.clear();
-        lists.clear();
-        listKeys.clear();
-        positions.clear();
         tied.clear();
-        fingerprints.clear();
-        takesCandidates = true;
-        for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
-            addKey(opportunity.marketplace.deals.get(i).key);
+        findLists();
+        for (int list = 0; list < listCount; list++) {
+            advance(list);
         }
-        takesCandidates = opportunity.hasOpenAuction();
-        Place place = context.place();
-        addKeys(context.properties);
-        addKeys(context.segments);
-        for (int p = 0; p < context.properties.size(); p++) {
-            for (int s = 0; s < context.segments.size(); s++) {
-                addKey(IndexedCampaign.pair(context.properties.get(p), context.segments.get(s)));
-            }
-        }
-        addKey(place.city);
-        addKeys(place.regions);
-        addKeys(context.categories);
-        addKey(place.country);
-        addKey(context.operatingSystem);
-        addKey(IndexedCampaign.EVERYTHING);
-        fetchLists();
     }
 
     public @Nullable IndexedCampaign<T> next() {
@@ -98,25 +74,27 @@ public final class Candidates<T> {
             return null;
         }
         int last = tied.size() - 1;
-        slot = tied.set(last == 0 ? 0 : random.nextInt(last + 1), tied.getInt(last));
-        tied.removeInt(last);
-        return index.campaign(slot);
+        long drawn = tied.set(last == 0 ? 0 : random.nextInt(last + 1), tied.getLong(last));
+        tied.removeLong(last);
+        return layers[(int) (drawn >>> Integer.SIZE)].campaign((int) drawn);
     }
 
     /** Starts over on the same imp, for a random sample of its candidates, funded or not and in no order. */
     public void startSample() {
         sampledList = -1;
+        sampledAt = 0;
+        sampledEnd = 0;
     }
 
     public @Nullable IndexedCampaign<T> nextInSample() {
         while (advanceSample()) {
-            long[] list = lists.get(sampledList);
-            if (mayMatch(list, sampledAt)) {
-                slot = Postings.slot(list[sampledAt]);
-                IndexedCampaign<T> campaign = index.campaign(slot);
-                if (!isInEarlierList(campaign)) {
-                    return campaign;
-                }
+            Layer<T> layer = layers[layerNumbers[sampledList]];
+            int ordinal = layer.postings.ordinal(sampledAt);
+            if (layer.postings.hasTag(sampledAt, Postings.tag(keys[sampledList]))
+                    && layer.rank(ordinal) >= lowestRank
+                    && mayMatch(layer, ordinal)
+                    && isFirstPosting(layer.postings, ordinal)) {
+                return layer.campaign(ordinal);
             }
         }
         return null;
@@ -127,119 +105,98 @@ public final class Candidates<T> {
         return sampleStride;
     }
 
-    /** Of the campaign last returned. */
-    public int slot() {
-        return slot;
+    /** Each step is taken for all keys before the next, so that the processor can wait for their memory at once. */
+    private void findLists() {
+        int most = layers.length * imp.count();
+        if (keys.length < most) {
+            keys = Arrays.copyOf(keys, 2 * most);
+            layerNumbers = new int[keys.length];
+            positions = new int[keys.length];
+        }
+        int found = 0;
+        for (int layer = 0; layer < layers.length; layer++) {
+            Postings postings = layers[layer].postings;
+            for (int i = 0; i < imp.count(); i++) {
+                keys[found] = imp.get(i);
+                layerNumbers[found] = layer;
+                found += postings.mayHave(imp.get(i));
+            }
+        }
+        listCount = found;
+        int sum = 0;
+        for (int list = 0; list < found; list++) {
+            Postings postings = layers[layerNumbers[list]].postings;
+            int start = postings.start(keys[list]);
+            positions[list] = start;
+            sum += postings.slot(start) + postings.ordinal(start);
+        }
+        fetched = sum;
+    }
+
+    /** Moves a list on to its next candidate, and queues it at that one's price. */
+    private void advance(int list) {
+        Layer<T> layer = layers[layerNumbers[list]];
+        Postings postings = layer.postings;
+        int tag = Postings.tag(keys[list]);
+        int end = postings.end(keys[list]);
+        for (int at = positions[list]; (at = postings.nextFunded(at, end, tag, fundedSlots)) < end; at++) {
+            int ordinal = postings.ordinal(at);
+            long rank = layer.rank(ordinal);
+            if (rank < lowestRank) {
+                return;
+            }
+            if (mayMatch(layer, ordinal)) {
+                positions[list] = at;
+                heads.enqueue(~(Rank.price(rank) | list));
+                return;
+            }
+        }
+    }
+
+    private boolean mayMatch(Layer<T> layer, int ordinal) {
+        return imp.mayMatch(layer, ordinal) && !layer.isReplaced(Rank.slot(layer.rank(ordinal)));
+    }
+
+    private boolean gatherNextPrice() {
+        if (heads.isEmpty()) {
+            return false;
+        }
+        long price = Rank.price(~heads.firstLong());
+        do {
+            int list = Rank.slot(~heads.dequeueLong());
+            int layer = layerNumbers[list];
+            tied.add((long) layer << Integer.SIZE | layers[layer].postings.ordinal(positions[list]++));
+            advance(list);
+        } while (!heads.isEmpty() && Rank.price(~heads.firstLong()) == price);
+        if (tied.size() > 1) { // A campaign filed under two of the imp's keys must not get two chances in the draw.
+            tied.size(KeySet.sortDistinct(tied.elements(), 0, tied.size()));
+        }
+        return true;
     }
 
     private boolean advanceSample() {
         sampledAt += sampleStride;
-        if (sampledList >= 0 && sampledAt < Postings.size(lists.get(sampledList))) {
+        if (sampledAt < sampledEnd) {
             return true;
         }
-        if (++sampledList == lists.size()) {
+        if (++sampledList == listCount) {
             return false;
         }
-        sampleStride = Math.ceilDiv(Postings.size(lists.get(sampledList)), SAMPLED_PER_LIST);
-        sampledAt = random.nextInt(sampleStride);
+        Postings postings = layers[layerNumbers[sampledList]].postings;
+        int start = postings.start(keys[sampledList]);
+        sampledEnd = postings.end(keys[sampledList]);
+        sampleStride = Math.ceilDiv(sampledEnd - start, SAMPLED_PER_LIST);
+        sampledAt = start + random.nextInt(sampleStride);
         return true;
     }
 
-    private boolean isInEarlierList(IndexedCampaign<T> campaign) {
-        for (int i = 0; i < sampledList; i++) {
-            if (Arrays.binarySearch(campaign.anchors, listKeys.getLong(i)) >= 0) {
-                return true;
+    /** A campaign in several of the imp's lists is counted in the first. */
+    private boolean isFirstPosting(Postings postings, int ordinal) {
+        for (int list = sampledList - 1; list >= 0 && layerNumbers[list] == layerNumbers[sampledList]; list--) {
+            if (postings.find(keys[list], ordinal) >= 0) {
+                return false;
             }
         }
-        return false;
-    }
-
-    private boolean mayMatch(long[] list, int at) {
-        return fingerprints.anyMarked(Postings.fingerprints(list, at))
-                && Signature.overlap(Postings.signature(list, at), signature);
-    }
-
-    private void addKeys(KeySet keys) {
-        keys.removeRepeatsIfLong();
-        for (int i = 0; i < keys.size(); i++) {
-            addKey(keys.get(i));
-        }
-    }
-
-    private void addKey(long key) {
-        fingerprints.mark(key);
-        if (takesCandidates && key != Kind.NO_KEY) {
-            listKeys.add(key);
-        }
-    }
-
-    /** Each step is taken for all keys before the next, so that the processor can wait for their memory at once. */
-    private void fetchLists() {
-        long[] keys = listKeys.elements();
-        int likely = 0;
-        for (int i = 0; i < listKeys.size(); i++) {
-            keys[likely] = keys[i];
-            likely += index.mayHavePostings(keys[i]) ? 1 : 0;
-        }
-        listKeys.size(likely);
-        for (int i = 0; i < likely; i++) {
-            lists.add(index.postings(keys[i]));
-        }
-        int kept = 0;
-        for (int i = 0; i < likely; i++) {
-            long[] list = lists.get(i);
-            if (list.length > 0 && list[0] >= lowestRank) {
-                heads.enqueue(Postings.price(list[0]) | kept);
-                positions.add(0);
-                keys[kept] = keys[i];
-                lists.set(kept++, list);
-            }
-        }
-        lists.size(kept);
-    }
-
-    private boolean gatherNextPrice() {
-        long price = 0;
-        int listsRead = 0;
-        while (!heads.isEmpty() && (tied.isEmpty() || Postings.price(heads.firstLong()) == price)) {
-            long head = heads.dequeueLong();
-            price = Postings.price(head);
-            listsRead = tied.isEmpty() ? 1 : listsRead + 1;
-            gather(Postings.slot(head), price);
-        }
-        if (listsRead > 1) {
-            removeRepeats();
-        }
-        return !tied.isEmpty();
-    }
-
-    /** Takes a list's candidates at this price, and queues the list again at its next one. */
-    private void gather(int listNumber, long price) {
-        long[] list = lists.get(listNumber);
-        int size = Postings.size(list);
-        for (int at = positions.getInt(listNumber); at < size && list[at] >= lowestRank; at++) {
-            long rank = list[at];
-            if (isFunded(fundedSlots, Postings.slot(rank)) && mayMatch(list, at)) {
-                if (Postings.price(rank) != price) {
-                    positions.set(listNumber, at);
-                    heads.enqueue(Postings.price(rank) | listNumber);
-                    return;
-                }
-                tied.add(Postings.slot(rank));
-            }
-        }
-    }
-
-    /** A campaign filed under two of the imp's keys must not get two chances in the draw. */
-    private void removeRepeats() {
-        int[] slots = tied.elements();
-        Arrays.sort(slots, 0, tied.size());
-        int distinct = 0;
-        for (int i = 0; i < tied.size(); i++) {
-            if (i == 0 || slots[i] != slots[distinct - 1]) {
-                slots[distinct++] = slots[i];
-            }
-        }
-        tied.size(distinct);
+        return postings.find(keys[sampledList], ordinal) == sampledAt;
     }
 }

@@ -1,44 +1,55 @@
 package org.tamberlane.auction.index;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import org.tamberlane.auction.response.AdText;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.campaign.Offer;
 
-/** A campaign, prepared once for matching and for writing bids. Immutable. */
+/**
+ * A campaign, prepared once for matching and for writing bids. It is filed under its <em>anchors</em>: the keys of its
+ * list that is likely to be narrowest, or its pairs of property and segment. Immutable.
+ */
 public final class IndexedCampaign<T> {
-    /** The key of campaigns that have no list to be filed under. */
-    static final long EVERYTHING = 1;
-
-    private static final long[] ONLY_EVERYTHING = {EVERYTHING};
+    /** The anchor of campaigns that have no list to be filed under. */
+    static final long EVERYTHING = 0x9E3779B97F4A7C15L;
 
     /** A campaign with more combinations of property and segment than this is filed under its properties alone. */
     private static final int MAX_PAIRS = 64;
 
+    private static final int NONE = -1;
+
     public final T attachment;
     public final CampaignRules rules;
-
-    /** The keys that it is filed under: those of its list that is likely to be narrowest. */
-    final long[] anchors;
-
     final long rank;
     final long signature;
     final long fingerprints;
+    final int anchorCount;
+
+    // Where the lists that make its anchors start in its rules.
+    private final int anchorList;
+    private final int pairedList;
+
     private final AdText[] texts;
 
-    IndexedCampaign(int slot, T attachment, Offer offer) {
+    IndexedCampaign(int slot, T attachment, Offer offer, Clauses scratch) {
         this.attachment = attachment;
-        rules = new CampaignRules(offer);
-        List<long[]> required = requiredKeys(rules);
-        anchors = required.isEmpty() ? ONLY_EVERYTHING : required.removeFirst();
-        rank = Postings.rank(rules.cpmNanos, slot);
-        signature = Signature.of(offer, rules.audience);
-        fingerprints = Fingerprints.of(required);
+        rules = new CampaignRules(offer, scratch);
+        rank = Rank.of(offer.bidCpm().nanos(), slot);
+        signature = Signature.of(offer, rules);
+        int narrowest = Audience.DEALS;
+        while (narrowest <= Audience.OPERATING_SYSTEMS && rules.find(narrowest) == NONE) {
+            narrowest++;
+        }
+        anchorList = narrowest <= Audience.OPERATING_SYSTEMS ? rules.find(narrowest) : NONE;
+        int segments = narrowest == Audience.PROPERTIES ? rules.find(Audience.SEGMENTS) : NONE;
+        pairedList = (long) length(anchorList) * length(segments) <= MAX_PAIRS ? segments : NONE;
+        anchorCount = length(anchorList) * length(pairedList);
+        fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
         texts = new AdText[offer.creatives().size()];
-        Arrays.setAll(texts, i -> new AdText(offer.id(), offer.creatives().get(i)));
+        for (int i = 0; i < texts.length; i++) {
+            texts[i] = new AdText(offer.id(), offer.creatives().get(i));
+        }
     }
 
     /** The key of a segment seen on a property. */
@@ -50,31 +61,40 @@ public final class IndexedCampaign<T> {
         return texts[creativeIndex];
     }
 
-    /** The lists from each of which an imp must have a key, the likely narrowest first. */
-    private static List<long[]> requiredKeys(CampaignRules rules) {
-        Audience audience = rules.audience;
-        List<long[]> lists = new ArrayList<>(List.of(
-                rules.deals,
-                audience.properties,
-                audience.segments,
-                audience.cities,
-                audience.regions,
-                audience.categories,
-                audience.countries,
-                audience.operatingSystems));
-        long pairCount = (long) audience.properties.length * audience.segments.length;
-        if (rules.deals.length == 0 && pairCount > 0 && pairCount <= MAX_PAIRS) {
-            lists.set(lists.indexOf(audience.properties), pairs(audience.properties, audience.segments));
-            lists.remove(audience.segments);
-        }
-        lists.removeIf(keys -> keys.length == 0);
-        return lists;
+    public int slot() {
+        return Rank.slot(rank);
     }
 
-    private static long[] pairs(long[] properties, long[] segments) {
-        long[] pairs = new long[properties.length * segments.length];
-        Arrays.setAll(pairs, i -> pair(properties[i / segments.length], segments[i % segments.length]));
-        Arrays.sort(pairs);
-        return pairs;
+    /** Writes {@link #anchorCount} keys. */
+    void copyAnchors(long[] keys, int start) {
+        long[] words = rules.words;
+        if (anchorList == NONE) {
+            keys[start] = EVERYTHING;
+        } else if (pairedList == NONE) {
+            System.arraycopy(words, anchorList + 1, keys, start, anchorCount);
+        } else {
+            int at = start;
+            for (int p = anchorList + 1; p < Clauses.end(words, anchorList); p++) {
+                for (int s = pairedList + 1; s < Clauses.end(words, pairedList); s++) {
+                    keys[at++] = pair(words[p], words[s]);
+                }
+            }
+        }
+    }
+
+    /** Of the narrowest list, from this one on, that is short enough. */
+    private long fingerprints(int firstList) {
+        for (int list = firstList; list <= Audience.OPERATING_SYSTEMS; list++) {
+            int start = rules.find(list);
+            if (start != NONE && length(start) <= Fingerprints.PER_WORD) {
+                return Fingerprints.of(rules.words, start + 1, length(start));
+            }
+        }
+        return Fingerprints.ANY;
+    }
+
+    /** 1 for no list, which leaves a product as it is. */
+    private int length(int list) {
+        return list == NONE ? 1 : Clauses.end(rules.words, list) - list - 1;
     }
 }

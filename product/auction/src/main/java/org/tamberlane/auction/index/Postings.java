@@ -1,90 +1,126 @@
 package org.tamberlane.auction.index;
 
-import java.util.BitSet;
 import java.util.List;
-import org.tamberlane.campaign.Money;
 
 /**
- * The layout of a posting list: the campaigns filed under one key, dearest first, in a {@code long[]} of three words
- * each. They are a <em>rank</em>, with the price in its high bits and the slot in its low ones, the {@link Signature} and
- * the {@link Fingerprints}. All the ranks come first, because a scan passes most entries on their rank alone.
+ * Says which of a run of campaigns are filed under a key. The campaigns are dearest first, and known here by their
+ * place in the run, the <em>ordinal</em>. Immutable.
+ *
+ * <p>It stores no keys, so now and then it names a campaign wrongly, which the campaign's rules then turn down. A key
+ * picks a bucket, whose word in the directory holds a small Bloom filter and the start of the bucket's postings. So
+ * most keys without campaigns cost one cache miss, and the others two. A posting holds the campaign's slot, for the test
+ * of whether it has money, and a short <em>tag</em> of the key. Within a bucket, postings are in the order of the run.
  */
 final class Postings {
-    static final long[] NONE = {};
-    private static final int WORDS = 3;
-    static final int MAX_SLOT = (1 << 24) - 1;
+    private static final int POSTINGS_PER_BUCKET = 4;
+    private static final int MIN_BUCKETS = 16;
+    private static final int TAG_BITS = Integer.SIZE - Rank.SLOT_BITS;
+    private static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
-    private static final int SLOT_BITS = 24;
-    private static final long NANOS_PER_MICRO = 1000;
-    private static final long MAX_CPM_MICROS = Long.MAX_VALUE >> SLOT_BITS;
+    /** The filter in the high half of each word. A last word holds only the end of the last bucket. */
+    private final long[] directory;
 
-    private Postings() {}
+    private final int[] slotsAndTags;
+    private final int[] ordinals;
 
-    static long rank(long cpmNanos, int slot) {
-        if (slot < 0 || slot > MAX_SLOT) {
-            throw new IllegalArgumentException("slot " + slot + " is not between 0 and " + MAX_SLOT);
+    /** A counting sort, which fills each bucket from its end. */
+    Postings(List<? extends IndexedCampaign<?>> run) {
+        int count = 0;
+        for (IndexedCampaign<?> campaign : run) {
+            count = Math.addExact(count, campaign.anchorCount);
         }
-        if (cpmNanos < 0 || cpmNanos % NANOS_PER_MICRO != 0 || cpmNanos / NANOS_PER_MICRO > MAX_CPM_MICROS) {
-            throw new IllegalArgumentException("no valid campaign bids " + Money.format(cpmNanos));
+        directory = new long[Math.max(MIN_BUCKETS, count / POSTINGS_PER_BUCKET) + 1];
+        slotsAndTags = new int[count];
+        ordinals = new int[count];
+        long[] keys = new long[count];
+        int next = 0;
+        for (IndexedCampaign<?> campaign : run) {
+            campaign.copyAnchors(keys, next);
+            next += campaign.anchorCount;
         }
-        return (cpmNanos / NANOS_PER_MICRO) << SLOT_BITS | slot;
-    }
-
-    /** The lowest rank whose price is at least the floor. */
-    static long lowestRank(long floorCpmNanos) {
-        return Math.min(Math.ceilDiv(floorCpmNanos, NANOS_PER_MICRO), MAX_CPM_MICROS) << SLOT_BITS;
-    }
-
-    static int slot(long rank) {
-        return (int) rank & MAX_SLOT;
-    }
-
-    /** The rank without its slot. */
-    static long price(long rank) {
-        return rank & ~(long) MAX_SLOT;
-    }
-
-    /** The number of entries. Entry {@code i}'s rank is {@code list[i]}. */
-    static int size(long[] list) {
-        return list.length / WORDS;
-    }
-
-    static long signature(long[] list, int entry) {
-        return list[size(list) + 2 * entry];
-    }
-
-    static long fingerprints(long[] list, int entry) {
-        return list[size(list) + 2 * entry + 1];
-    }
-
-    /** A list without the replaced slots and with the additions, which must be dearest first. */
-    static long[] merge(long[] old, BitSet replacedSlots, List<? extends IndexedCampaign<?>> additions) {
-        int size = additions.size();
-        for (int i = 0; i < size(old); i++) {
-            size += replacedSlots.get(slot(old[i])) ? 0 : 1;
+        for (long key : keys) {
+            directory[bucket(key)] = (directory[bucket(key)] + 1) | filterBits(key);
         }
-        long[] merged = new long[WORDS * size];
-        int nextOld = 0;
-        int nextAdded = 0;
-        for (int entry = 0; entry < size; entry++) {
-            while (nextOld < size(old) && replacedSlots.get(slot(old[nextOld]))) {
-                nextOld++;
+        for (int bucket = 1; bucket < directory.length; bucket++) {
+            directory[bucket] += (int) directory[bucket - 1];
+        }
+        for (int ordinal = run.size() - 1; ordinal >= 0; ordinal--) {
+            IndexedCampaign<?> campaign = run.get(ordinal);
+            for (int left = campaign.anchorCount; left > 0; left--) {
+                long key = keys[--next];
+                int at = (int) --directory[bucket(key)];
+                slotsAndTags[at] = campaign.slot() << TAG_BITS | tag(key);
+                ordinals[at] = ordinal;
             }
-            if (nextAdded < additions.size()
-                    && (nextOld == size(old) || additions.get(nextAdded).rank > old[nextOld])) {
-                IndexedCampaign<?> added = additions.get(nextAdded++);
-                set(merged, entry, added.rank, added.signature, added.fingerprints);
+        }
+    }
+
+    static int tag(long key) {
+        return (int) (key >>> 24) & TAG_MASK;
+    }
+
+    /** Zero for most keys without postings, and 1 otherwise. It does not branch, so several calls wait for memory at once. */
+    int mayHave(long key) {
+        long missing = filterBits(key) & ~directory[bucket(key)];
+        return (int) (((missing >>> Integer.SIZE) - 1) >>> (Long.SIZE - 1));
+    }
+
+    /** The first posting of the key's bucket. */
+    int start(long key) {
+        return (int) directory[bucket(key)];
+    }
+
+    int end(long key) {
+        return (int) directory[bucket(key) + 1];
+    }
+
+    /** The first posting in a range that has the tag and is of a funded campaign, or {@code to}. */
+    int nextFunded(int from, int to, int tag, long[] fundedSlots) {
+        int at = from;
+        while (at < to && !(Candidates.hasSlot(fundedSlots, slot(at)) && hasTag(at, tag))) {
+            at++;
+        }
+        return at;
+    }
+
+    /** The first of a campaign's postings that has the key's bucket and tag, or -1. */
+    int find(long key, int ordinal) {
+        int low = start(key);
+        int end = end(key);
+        for (int high = end; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (ordinals[middle] < ordinal) {
+                low = middle + 1;
             } else {
-                set(merged, entry, old[nextOld], signature(old, nextOld), fingerprints(old, nextOld));
-                nextOld++;
+                high = middle;
             }
         }
-        return merged;
+        for (int at = low; at < end && ordinals[at] == ordinal; at++) {
+            if (hasTag(at, tag(key))) {
+                return at;
+            }
+        }
+        return -1;
     }
 
-    private static void set(long[] list, int entry, long rank, long signature, long fingerprints) {
-        list[entry] = rank;
-        list[size(list) + 2 * entry] = signature;
-        list[size(list) + 2 * entry + 1] = fingerprints;
+    boolean hasTag(int at, int tag) {
+        return (slotsAndTags[at] & TAG_MASK) == tag;
+    }
+
+    int slot(int at) {
+        return slotsAndTags[at] >>> TAG_BITS;
+    }
+
+    int ordinal(int at) {
+        return ordinals[at];
+    }
+
+    /** Keys are hashes already. Their high half picks the bucket, and other bits the tag and the filter's bits. */
+    private int bucket(long key) {
+        return (int) (((key >>> Integer.SIZE) * (directory.length - 1)) >>> Integer.SIZE);
+    }
+
+    private static long filterBits(long key) {
+        return (long) (1 << (key >>> 12) | 1 << (key >>> 18)) << Integer.SIZE;
     }
 }

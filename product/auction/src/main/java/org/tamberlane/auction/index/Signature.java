@@ -5,12 +5,14 @@ import org.tamberlane.auction.request.BannerSlot;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.rules.Audience;
+import org.tamberlane.auction.rules.CampaignRules;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /**
  * A lossy summary of formats, countries and device types in 64 bits. A campaign whose signature shares no bit with an
- * imp's in one of those three parts can't match it, which rules out most of a posting list without leaving the list.
+ * imp's in one of those three parts can't match it, which rules out most campaigns without a look at their rules.
  */
 final class Signature {
     private static final long VIDEO = 1;
@@ -33,11 +35,15 @@ final class Signature {
         return (shared & FORMATS) != 0 && (shared & COUNTRIES) != 0 && (shared & DEVICES) != 0;
     }
 
-    static long of(Offer offer, Audience audience) {
-        long signature = (long) audience.deviceBits << DEVICES_SHIFT;
-        signature |= audience.countries.length == 0 ? COUNTRIES : 0;
-        for (long country : audience.countries) {
-            signature |= countryBit(country);
+    static long of(Offer offer, CampaignRules rules) {
+        long signature = (long) Audience.deviceBits(offer.targeting().deviceTypes()) << DEVICES_SHIFT;
+        int countries = rules.find(Audience.COUNTRIES);
+        if (countries < 0) {
+            signature |= COUNTRIES;
+        } else {
+            for (int at = countries + 1; at < Clauses.end(rules.words, countries); at++) {
+                signature |= countryBit(rules.words[at]);
+            }
         }
         for (Creative creative : offer.creatives()) {
             signature |= formatBits(creative.format());

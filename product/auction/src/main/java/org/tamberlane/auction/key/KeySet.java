@@ -1,17 +1,15 @@
 package org.tamberlane.auction.key;
 
 import java.util.Arrays;
-import java.util.Collection;
 
 /**
  * The request's side of a comparison: a reusable set of keys or numeric codes. The campaign's side is a sorted
- * {@code long[]}. Short sets are scanned, and long ones are sorted when first searched.
+ * range of a {@code long[]}. Short sets are scanned, and long ones are sorted when first searched.
  */
 public final class KeySet {
-    static final long[] NONE = {};
+    private static final long[] NONE = {};
     private static final int MAX_SCANNED = 32;
     private static final int MAX_KEPT = 1024;
-    private static final CommonArrays<long[]> COMMON = new CommonArrays<>(Arrays::hashCode);
 
     private long[] keys = NONE;
     private int size;
@@ -22,10 +20,16 @@ public final class KeySet {
         return 1L << Integer.SIZE | Integer.toUnsignedLong(code);
     }
 
-    public static long[] codes(Collection<Integer> codes) {
-        KeySet keys = new KeySet();
-        codes.forEach(code -> keys.add(code(code)));
-        return keys.toSortedArray();
+    /** Sorts a range and moves its distinct keys to the front. Returns where those end. */
+    public static int sortDistinct(long[] keys, int from, int to) {
+        Arrays.sort(keys, from, to);
+        int end = from;
+        for (int i = from; i < to; i++) {
+            if (i == from || keys[i] != keys[end - 1]) {
+                keys[end++] = keys[i];
+            }
+        }
+        return end;
     }
 
     public void clear() {
@@ -78,29 +82,30 @@ public final class KeySet {
         return size == 0 || contains(key);
     }
 
-    public boolean containsAny(long[] sortedKeys) {
+    public boolean containsAny(long[] sortedKeys, int from, int to) {
         if (size == 0) {
             return false;
         }
-        if (sortedKeys.length <= Math.max(size, 8)) {
-            for (long key : sortedKeys) {
-                if (contains(key)) {
+        // A scan's reads don't wait for each other, as a search's do.
+        if (to - from <= Math.max(size, MAX_SCANNED)) {
+            for (int at = from; at < to; at++) {
+                if (contains(sortedKeys[at])) {
                     return true;
                 }
             }
             return false;
         }
         for (int i = 0; i < size; i++) {
-            if (Arrays.binarySearch(sortedKeys, keys[i]) >= 0) {
+            if (Arrays.binarySearch(sortedKeys, from, to, keys[i]) >= 0) {
                 return true;
             }
         }
         return false;
     }
 
-    public boolean containsAll(long[] wanted) {
-        for (long key : wanted) {
-            if (!contains(key)) {
+    public boolean containsAll(long[] wanted, int from, int to) {
+        for (int at = from; at < to; at++) {
+            if (!contains(wanted[at])) {
                 return false;
             }
         }
@@ -110,25 +115,9 @@ public final class KeySet {
     /** Bounds the work of a caller that does something for each key. */
     public void removeRepeatsIfLong() {
         if (size > MAX_SCANNED) {
-            removeRepeats();
+            size = sortDistinct(keys, 0, size);
+            sorted = true;
         }
-    }
-
-    /** The distinct keys. The result may be shared, and must not be changed. */
-    public long[] toSortedArray() {
-        removeRepeats();
-        return size == 0 ? NONE : COMMON.share(Arrays.copyOf(keys, size));
-    }
-
-    private void removeRepeats() {
-        sort();
-        int distinct = 0;
-        for (int i = 0; i < size; i++) {
-            if (i == 0 || keys[i] != keys[distinct - 1]) {
-                keys[distinct++] = keys[i];
-            }
-        }
-        size = distinct;
     }
 
     private void sort() {

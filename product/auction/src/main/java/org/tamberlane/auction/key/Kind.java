@@ -4,7 +4,6 @@ import static org.tamberlane.auction.json.Words.EACH_BYTE;
 import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Collection;
 import java.util.Locale;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.json.Words;
@@ -34,8 +33,6 @@ public enum Kind {
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;
 
-    private static final long UNMATCHED_KEY = -1;
-
     public long key(String value) {
         return key(Text.of(value));
     }
@@ -48,22 +45,6 @@ public enum Kind {
             return key("image/jpeg");
         }
         return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
-    }
-
-    /**
-     * Sorted and distinct, as {@link KeySet} expects of the other side. A blank value gets a key that matches nothing,
-     * since dropping it could turn a list into no restriction at all.
-     */
-    public long[] keys(Collection<String> values) {
-        if (values.isEmpty()) {
-            return KeySet.NONE;
-        }
-        KeySet keys = new KeySet();
-        for (String value : values) {
-            long key = key(value);
-            keys.add(key == NO_KEY ? UNMATCHED_KEY : key);
-        }
-        return keys.toSortedArray();
     }
 
     /** Adds a category or domain and those above it: IAB7 for IAB7-39, example.com for news.example.com. */

@@ -51,8 +51,8 @@ public final class ResponseWriter<T> {
         out.raw(IMP_ID).quoted(imp.id);
         out.raw(PRICE).nanosAsDecimal(bid.cpmNanos());
         out.raw(EXPIRY).number(Math.max(expirySeconds, imp.expirySeconds));
-        if (fit.size != null) {
-            out.raw(",\"w\":").number(fit.size.width()).raw(",\"h\":").number(fit.size.height());
+        if (fit.width != 0) {
+            out.raw(",\"w\":").number(fit.width).raw(",\"h\":").number(fit.height);
         }
         if (fit.deal != null) {
             out.raw(",\"dealid\":").quoted(fit.deal.id);

@@ -1,111 +1,175 @@
 package org.tamberlane.auction.rules;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.tamberlane.auction.json.Text;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.CreativeLimits;
+import org.tamberlane.auction.request.Floor;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Slot;
 import org.tamberlane.campaign.Creative;
 
-/** The rules for one creative. Each format adds its own to those that all share. Immutable. */
-abstract sealed class Ad permits BannerAd, MediaAd, NativeAd {
+/**
+ * The rules for one creative, as one of the {@link Clauses}. Its code is the format and its operand the duration in
+ * seconds. Its body is a clause of the format's own, and then those that all formats share.
+ */
+final class Ad {
+    private static final int BANNER = 0;
+    private static final int VIDEO = 1;
+    private static final int AUDIO = 2;
+    private static final int NATIVE = 3;
+
+    private static final int OF_FORMAT = 0;
+    private static final int INSECURE = 1;
+    private static final int ATTRIBUTES = 2;
+    private static final int APIS = 3;
+    private static final int APP = 4;
+
     /** The advertiser's domain and its parents. */
-    private final long[] domains;
+    private static final int DOMAINS = 5;
 
-    /** With their parents. */
-    private final long[] categories;
+    /** Two words for each category: its key, and its parent's or its own again. The operand is the taxonomy. */
+    private static final int CATEGORIES = 6;
 
-    /** For each category, its key and its parent's. */
-    private final long[][] categoryLines;
+    /** One key, or none if the language is unstated. */
+    private static final int LANGUAGE = 7;
 
-    private final int categoryTaxonomy;
-    private final long[] attributes;
-    private final long[] apis;
-    private final long language;
-    private final long appBundle;
-    private final boolean secure;
+    private Ad() {}
 
-    Ad(Creative creative) {
-        domains = withParents(Kind.PROPERTY, List.of(creative.domain()));
-        categories = withParents(Kind.CATEGORY, creative.categories());
-        categoryLines = new long[creative.categories().size()][];
-        Arrays.setAll(
-                categoryLines,
-                i -> withParents(Kind.CATEGORY, creative.categories().subList(i, i + 1)));
-        categoryTaxonomy = creative.categoryTaxonomy();
-        attributes = KeySet.codes(Declarations.attributes(creative));
-        apis = KeySet.codes(Declarations.apis(creative));
-        language = Kind.LANGUAGE.key(Objects.requireNonNullElse(creative.language(), ""));
-        appBundle = Kind.PROPERTY.key(Objects.requireNonNullElse(creative.appBundle(), ""));
-        secure = creative.secure();
-    }
-
-    static Ad of(Creative creative) {
-        return switch (creative.format()) {
-            case Creative.Banner banner -> new BannerAd(creative, banner);
-            case Creative.Video video -> new MediaAd(creative, video.media(), video);
-            case Creative.Audio audio -> new MediaAd(creative, audio.media(), null);
-            case Creative.Native parts -> new NativeAd(creative, parts);
+    static void write(Creative creative, Clauses out) {
+        int ad = switch (creative.format()) {
+            case Creative.Banner _ -> out.open(BANNER, 0);
+            case Creative.Video video -> out.open(VIDEO, video.media().durationSeconds());
+            case Creative.Audio audio -> out.open(AUDIO, audio.media().durationSeconds());
+            case Creative.Native _ -> out.open(NATIVE, 0);
         };
-    }
-
-    abstract Slot slot(Imp imp);
-
-    /** Whether it meets the rules of its format, given that the imp offers that format. Sets the fit's size. */
-    abstract boolean fitsSlot(Imp imp, Fit fit);
-
-    int durationSeconds() {
-        return 0;
-    }
-
-    long openFloorCpmNanos(Imp imp) {
-        return imp.floor.flatCpmNanos;
-    }
-
-    final boolean fits(Opportunity opportunity, Fit fit) {
-        Imp imp = opportunity.imp;
-        Slot slot = slot(imp);
-        CreativeLimits limits = opportunity.request.creativeLimits;
-        return slot.offered
-                && fitsSlot(imp, fit)
-                && (secure || !imp.secure)
-                && !slot.blockedAttributes.containsAny(attributes)
-                && slot.apis.containsAll(apis)
-                && hasAllowedCategories(limits)
-                && !limits.blockedAdvertisers.containsAny(domains)
-                && !limits.blockedApps.contains(appBundle)
-                && limits.allowedLanguages.allows(language);
-    }
-
-    final boolean isAmong(KeySet allowedAdvertisers) {
-        return allowedAdvertisers.isEmpty() || allowedAdvertisers.containsAny(domains);
-    }
-
-    private boolean hasAllowedCategories(CreativeLimits limits) {
-        if (limits.blockedCategories.isEmpty() && limits.allowedCategories.isEmpty()) {
-            return true;
+        int ofFormat = out.open(OF_FORMAT, 0);
+        switch (creative.format()) {
+            case Creative.Banner banner -> BannerAd.write(banner, out);
+            case Creative.Video video -> MediaAd.write(video.media(), video, out);
+            case Creative.Audio audio -> MediaAd.write(audio.media(), null, out);
+            case Creative.Native _ -> {}
         }
-        if (limits.categoryTaxonomy != categoryTaxonomy || limits.blockedCategories.containsAny(categories)) {
+        out.close(ofFormat);
+        writeShared(creative, out);
+        out.close(ad);
+    }
+
+    /** Whether the imp takes the creative, price aside. Sets the fit's size. */
+    static boolean fits(long[] words, int ad, @Nullable NativeAssets assets, Opportunity opportunity, Fit fit) {
+        Imp imp = opportunity.imp;
+        int format = Clauses.code(words[ad]);
+        Slot slot = switch (format) {
+            case BANNER -> imp.banner;
+            case VIDEO -> imp.video;
+            case AUDIO -> imp.audio;
+            default -> imp.nativeSlot;
+        };
+        if (!slot.offered) {
             return false;
         }
-        if (limits.allowedCategories.isEmpty()) {
+        fit.width = 0;
+        fit.height = 0;
+        int from = ad + 2;
+        int to = Clauses.end(words, ad + 1);
+        boolean fitsFormat = switch (format) {
+            case BANNER -> BannerAd.fits(words, from, to, imp.banner, fit);
+            case VIDEO -> MediaAd.fits(words, from, to, imp.video, fit);
+            case AUDIO -> MediaAd.fits(words, from, to, imp.audio, fit);
+            default -> Objects.requireNonNull(assets).fill(imp.nativeSlot);
+        };
+        return fitsFormat && meetsShared(words, to, Clauses.end(words, ad), slot, opportunity);
+    }
+
+    static int durationSeconds(long[] words, int ad) {
+        return Clauses.operand(words[ad]);
+    }
+
+    /** A floor for a video's or audio spot's duration takes the place of the imp's. */
+    static long openFloorCpmNanos(long[] words, int ad, Imp imp) {
+        long floor = switch (Clauses.code(words[ad])) {
+            case VIDEO -> imp.video.floor.cpmNanos(durationSeconds(words, ad));
+            case AUDIO -> imp.audio.floor.cpmNanos(durationSeconds(words, ad));
+            default -> Floor.UNSTATED;
+        };
+        return floor != Floor.UNSTATED ? floor : imp.floor.flatCpmNanos;
+    }
+
+    static boolean isAmong(long[] words, int ad, KeySet allowedAdvertisers) {
+        if (allowedAdvertisers.isEmpty()) {
             return true;
         }
-        for (long[] line : categoryLines) {
-            if (!limits.allowedCategories.containsAny(line)) {
+        int domains = Clauses.find(DOMAINS, words, ad + 1, Clauses.end(words, ad));
+        return allowedAdvertisers.containsAny(words, domains + 1, Clauses.end(words, domains));
+    }
+
+    private static void writeShared(Creative creative, Clauses out) {
+        if (!creative.secure()) {
+            out.open(INSECURE, 0);
+        }
+        out.codes(ATTRIBUTES, Declarations.attributes(creative));
+        out.codes(APIS, Declarations.apis(creative));
+        if (creative.appBundle() != null) {
+            out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()));
+        }
+        int domains = out.open(DOMAINS, 0);
+        out.addWithParents(Kind.PROPERTY, creative.domain());
+        out.closeSorted(domains);
+        int categories = out.open(CATEGORIES, creative.categoryTaxonomy());
+        for (int i = 0; i < creative.categories().size(); i++) {
+            int lineEnd = out.size() + 2;
+            out.addWithParents(Kind.CATEGORY, creative.categories().get(i));
+            while (out.size() < lineEnd) {
+                out.add(out.key(Kind.CATEGORY, creative.categories().get(i)));
+            }
+        }
+        out.close(categories);
+        int language = out.open(LANGUAGE, 0);
+        if (creative.language() != null) {
+            out.add(out.key(Kind.LANGUAGE, creative.language()));
+        }
+        out.close(language);
+    }
+
+    private static boolean meetsShared(long[] words, int start, int end, Slot slot, Opportunity opportunity) {
+        CreativeLimits limits = opportunity.request.creativeLimits;
+        for (int clause = start, to; clause < end; clause = to) {
+            int from = clause + 1;
+            to = Clauses.end(words, clause);
+            boolean holds = switch (Clauses.code(words[clause])) {
+                case INSECURE -> !opportunity.imp.secure;
+                case ATTRIBUTES -> !slot.blockedAttributes.containsAny(words, from, to);
+                case APIS -> slot.apis.containsAll(words, from, to);
+                case APP -> !limits.blockedApps.containsAny(words, from, to);
+                case DOMAINS -> !limits.blockedAdvertisers.containsAny(words, from, to);
+                case CATEGORIES -> hasAllowedCategories(words, clause, limits);
+                case LANGUAGE ->
+                    limits.allowedLanguages.isEmpty() || limits.allowedLanguages.containsAny(words, from, to);
+                default -> throw new IllegalStateException("not a creative's clause");
+            };
+            if (!holds) {
                 return false;
             }
         }
-        return categoryLines.length > 0;
+        return true;
     }
 
-    private static long[] withParents(Kind kind, List<String> values) {
-        KeySet keys = new KeySet();
-        values.forEach(value -> kind.addWithParents(Text.of(value), keys));
-        return keys.toSortedArray();
+    private static boolean hasAllowedCategories(long[] words, int clause, CreativeLimits limits) {
+        KeySet blocked = limits.blockedCategories;
+        KeySet allowed = limits.allowedCategories;
+        if (blocked.isEmpty() && allowed.isEmpty()) {
+            return true;
+        }
+        int end = Clauses.end(words, clause);
+        for (int at = clause + 1; at < end; at += 2) {
+            if (blocked.contains(words[at])
+                    || blocked.contains(words[at + 1])
+                    || !(allowed.allows(words[at]) || allowed.contains(words[at + 1]))) {
+                return false;
+            }
+        }
+        return limits.categoryTaxonomy == Clauses.operand(words[clause]) && (allowed.isEmpty() || end > clause + 1);
     }
 }

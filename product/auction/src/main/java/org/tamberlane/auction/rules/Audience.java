@@ -3,106 +3,138 @@ package org.tamberlane.auction.rules;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
-import org.tamberlane.auction.request.Place;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 
-/** A campaign's targeting and flight, as sorted keys. Deals are matched along with their terms, in the rules around it. */
+/** A campaign's targeting and flight, as {@link Clauses}. */
 public final class Audience {
     /** Bit 0 stands for an unknown device type. */
     public static final int ANY_DEVICE = (1 << (Targeting.DeviceType.values().length + 1)) - 1;
 
-    public final long[] properties;
-    public final long[] segments;
-    public final long[] cities;
-    public final long[] regions;
-    public final long[] categories;
-    public final long[] countries;
-    public final long[] operatingSystems;
-    public final int deviceBits;
+    // Lists from each of which an imp must have a key, the likely narrowest first.
+    public static final int DEALS = 0;
+    public static final int PROPERTIES = 1;
+    public static final int SEGMENTS = 2;
+    public static final int CITIES = 3;
+    public static final int REGIONS = 4;
+    public static final int CATEGORIES = 5;
+    public static final int COUNTRIES = 6;
+    public static final int OPERATING_SYSTEMS = 7;
 
-    private final long[] exchanges;
-    private final long[] blockedProperties;
-    private final long[] blockedSegments;
-    private final long[] blockedCategories;
-    private final long[] blockedCountries;
-    private final @Nullable BitSet hoursOfWeek;
-    private final ZoneId zone;
-    private final long startMillis;
-    private final long endMillis;
+    private static final int EXCHANGES = 8;
+    private static final int DEVICES = 9;
+    private static final int FLIGHT = 10;
+    private static final int HOURS = 11;
+    private static final int BLOCKED_COUNTRIES = 12;
+    private static final int BLOCKED_CATEGORIES = 13;
+    private static final int BLOCKED_SEGMENTS = 14;
+    private static final int BLOCKED_PROPERTIES = 15;
 
-    Audience(Offer offer) {
+    private Audience() {}
+
+    static void write(Offer offer, Clauses out) {
         Targeting targeting = offer.targeting();
-        properties = Kind.PROPERTY.keys(targeting.properties());
-        segments = Kind.SEGMENT.keys(targeting.segments());
-        cities = Kind.CITY.keys(targeting.cities());
-        regions = Kind.REGION.keys(targeting.regions());
-        categories = Kind.CATEGORY.keys(targeting.categories());
-        countries = Kind.COUNTRY.keys(targeting.countries());
-        operatingSystems = Kind.OPERATING_SYSTEM.keys(targeting.operatingSystems());
-        deviceBits = deviceBits(targeting.deviceTypes());
-        exchanges = Kind.EXCHANGE.keys(targeting.exchanges());
-        blockedProperties = Kind.PROPERTY.keys(targeting.blockedProperties());
-        blockedSegments = Kind.SEGMENT.keys(targeting.blockedSegments());
-        blockedCategories = Kind.CATEGORY.keys(targeting.blockedCategories());
-        blockedCountries = Kind.COUNTRY.keys(targeting.blockedCountries());
-        hoursOfWeek = targeting.hoursOfWeek().isEmpty()
-                ? null
-                : targeting.hoursOfWeek().stream().collect(BitSet::new, BitSet::set, BitSet::or);
-        zone = offer.timeZone();
-        Instant start = offer.startTime();
-        Instant end = offer.endTime();
-        startMillis = start == null ? Long.MIN_VALUE : start.toEpochMilli();
-        endMillis = end == null ? Long.MAX_VALUE : end.toEpochMilli();
+        out.keys(DEALS, Kind.DEAL, targeting.deals());
+        out.keys(SEGMENTS, Kind.SEGMENT, targeting.segments());
+        out.keys(COUNTRIES, Kind.COUNTRY, targeting.countries());
+        if (!targeting.deviceTypes().isEmpty()) {
+            out.open(DEVICES, deviceBits(targeting.deviceTypes()));
+        }
+        writeFlight(offer.startTime(), offer.endTime(), out);
+        writeHours(targeting.hoursOfWeek(), out);
+        out.keys(EXCHANGES, Kind.EXCHANGE, targeting.exchanges());
+        out.keys(OPERATING_SYSTEMS, Kind.OPERATING_SYSTEM, targeting.operatingSystems());
+        out.keys(CATEGORIES, Kind.CATEGORY, targeting.categories());
+        out.keys(REGIONS, Kind.REGION, targeting.regions());
+        out.keys(CITIES, Kind.CITY, targeting.cities());
+        out.keys(PROPERTIES, Kind.PROPERTY, targeting.properties());
+        out.keys(BLOCKED_COUNTRIES, Kind.COUNTRY, targeting.blockedCountries());
+        out.keys(BLOCKED_CATEGORIES, Kind.CATEGORY, targeting.blockedCategories());
+        out.keys(BLOCKED_SEGMENTS, Kind.SEGMENT, targeting.blockedSegments());
+        out.keys(BLOCKED_PROPERTIES, Kind.PROPERTY, targeting.blockedProperties());
+    }
+
+    /** Whether the clauses before {@code end} all hold. The zone is needed only if they name hours. */
+    static boolean includes(long[] words, int end, @Nullable ZoneId zone, Opportunity opportunity) {
+        Context context = opportunity.request.context;
+        for (int clause = 0, to; clause < end; clause = to) {
+            int from = clause + 1;
+            to = Clauses.end(words, clause);
+            boolean holds = switch (Clauses.code(words[clause])) {
+                case DEALS -> true; // Matched along with their terms, for each creative.
+                case PROPERTIES -> context.properties.containsAny(words, from, to);
+                case SEGMENTS -> context.segments.containsAny(words, from, to);
+                case CITIES -> has(words, from, to, context.place().city);
+                case REGIONS -> context.place().regions.containsAny(words, from, to);
+                case CATEGORIES -> context.categories.containsAny(words, from, to);
+                case COUNTRIES -> has(words, from, to, context.place().country);
+                case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
+                case EXCHANGES -> has(words, from, to, opportunity.exchange());
+                case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
+                case FLIGHT -> opportunity.wallMillis >= words[from] && opportunity.wallMillis < words[from + 1];
+                case HOURS -> {
+                    int hour = opportunity.hourOfWeek(Objects.requireNonNull(zone));
+                    yield (words[from + hour / Long.SIZE] >>> hour & 1) != 0;
+                }
+                case BLOCKED_COUNTRIES -> !has(words, from, to, context.place().country);
+                case BLOCKED_CATEGORIES -> !context.categories.containsAny(words, from, to);
+                case BLOCKED_SEGMENTS -> !context.segments.containsAny(words, from, to);
+                case BLOCKED_PROPERTIES -> !context.blockableProperties.containsAny(words, from, to);
+                default -> throw new IllegalStateException("not an audience's clause");
+            };
+            if (!holds) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static int deviceBit(int deviceType) {
         return deviceType > 0 && deviceType < Integer.bitCount(ANY_DEVICE) ? 1 << deviceType : 1;
     }
 
-    boolean includes(Opportunity opportunity) {
-        Context context = opportunity.request.context;
-        Place place = context.place();
-        return wants(segments, context.segments)
-                && wants(countries, place.country)
-                && (deviceBits & deviceBit(context.deviceType)) != 0
-                && wants(properties, context.properties)
-                && wants(categories, context.categories)
-                && wants(regions, place.regions)
-                && wants(cities, place.city)
-                && wants(operatingSystems, context.operatingSystem)
-                && wants(exchanges, opportunity.exchange)
-                && !context.blockableProperties.containsAny(blockedProperties)
-                && !context.segments.containsAny(blockedSegments)
-                && !context.categories.containsAny(blockedCategories)
-                && Arrays.binarySearch(blockedCountries, place.country) < 0
-                && opportunity.wallMillis >= startMillis
-                && opportunity.wallMillis < endMillis
-                && (hoursOfWeek == null || hoursOfWeek.get(opportunity.hourOfWeek(zone)));
-    }
-
-    private static boolean wants(long[] targeted, KeySet offered) {
-        return targeted.length == 0 || offered.containsAny(targeted);
-    }
-
-    private static boolean wants(long[] targeted, long offered) {
-        return targeted.length == 0 || Arrays.binarySearch(targeted, offered) >= 0;
-    }
-
-    private static int deviceBits(List<Targeting.DeviceType> types) {
+    public static int deviceBits(List<Targeting.DeviceType> types) {
         int bits = types.isEmpty() ? ANY_DEVICE : 0;
-        for (Targeting.DeviceType type : types) {
-            bits |= deviceBit(type.code());
-            if (type == Targeting.DeviceType.MOBILE) { // AdCOM's general type for both
+        for (int i = 0; i < types.size(); i++) {
+            bits |= deviceBit(types.get(i).code());
+            if (types.get(i) == Targeting.DeviceType.MOBILE) { // AdCOM's general type for both
                 bits |= deviceBit(Targeting.DeviceType.PHONE.code()) | deviceBit(Targeting.DeviceType.TABLET.code());
             }
         }
         return bits;
+    }
+
+    private static boolean has(long[] words, int from, int to, long key) {
+        return Arrays.binarySearch(words, from, to, key) >= 0;
+    }
+
+    private static void writeFlight(@Nullable Instant start, @Nullable Instant end, Clauses out) {
+        if (start != null || end != null) {
+            int clause = out.open(FLIGHT, 0);
+            out.add(start == null ? Long.MIN_VALUE : start.toEpochMilli());
+            out.add(end == null ? Long.MAX_VALUE : end.toEpochMilli());
+            out.close(clause);
+        }
+    }
+
+    /** As a bitmap over the week. */
+    private static void writeHours(List<Integer> hours, Clauses out) {
+        if (hours.isEmpty()) {
+            return;
+        }
+        int clause = out.open(HOURS, 0);
+        for (int word = 0; word * Long.SIZE < Opportunity.HOURS_PER_WEEK; word++) {
+            long bits = 0;
+            for (int hour : hours) {
+                bits |= hour / Long.SIZE == word ? 1L << hour : 0;
+            }
+            out.add(bits);
+        }
+        out.close(clause);
     }
 }

@@ -1,78 +1,80 @@
 package org.tamberlane.auction.rules;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.tamberlane.auction.key.CommonArrays;
+import java.util.stream.Stream;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BannerSlot;
-import org.tamberlane.auction.request.Imp;
-import org.tamberlane.auction.request.Slot;
 import org.tamberlane.campaign.Creative;
 
-final class BannerAd extends Ad {
+/** What is particular to a banner, as {@link Clauses}: its sizes, its types and, if it states any, its content types. */
+final class BannerAd {
+    private static final int SIZES = 0;
+    private static final int TYPES = 1;
+    private static final int MIMES = 2;
+
     private static final int TEXT_AD = 1;
     private static final int IMAGE_AD = 2;
     private static final int SCRIPT_AD = 3;
     private static final int IFRAME_AD = 4;
 
     /** A banner that states no content types goes wherever one of these does. */
-    private static final long[] USUAL_MIMES = Kind.MIME.keys(
-            List.of("text/html", "image/jpeg", "image/png", "image/gif", "text/javascript", "application/javascript"));
+    private static final long[] USUAL_MIMES = Stream.of(
+                    "text/html", "image/jpeg", "image/png", "image/gif", "text/javascript", "application/javascript")
+            .mapToLong(Kind.MIME::key)
+            .sorted()
+            .toArray();
 
-    private static final CommonArrays<Creative.Size[]> COMMON_SIZES = new CommonArrays<>(Arrays::hashCode);
+    private BannerAd() {}
 
-    private final Creative.Size[] sizes;
-    private final long[] mimes;
-    private final long[] types;
-
-    BannerAd(Creative creative, Creative.Banner banner) {
-        super(creative);
-        sizes = COMMON_SIZES.share(banner.sizes().toArray(Creative.Size[]::new));
-        mimes = Kind.MIME.keys(banner.mimes());
-        types = KeySet.codes(banner.bannerType() != 0 ? List.of(banner.bannerType()) : typesSeenIn(banner.markup()));
+    static void write(Creative.Banner banner, Clauses out) {
+        int sizes = out.open(SIZES, 0);
+        for (int i = 0; i < banner.sizes().size(); i++) {
+            Creative.Size size = banner.sizes().get(i);
+            out.add(Clauses.pack(size.width(), size.height()));
+        }
+        out.close(sizes);
+        out.codes(TYPES, banner.bannerType() != 0 ? List.of(banner.bannerType()) : typesSeenIn(banner.markup()));
+        out.keys(MIMES, Kind.MIME, banner.mimes());
     }
 
-    @Override
-    Slot slot(Imp imp) {
-        return imp.banner;
-    }
-
-    @Override
-    boolean fitsSlot(Imp imp, Fit fit) {
-        BannerSlot slot = imp.banner;
-        for (Creative.Size size : sizes) {
-            if (slot.takes(size.width(), size.height())) {
-                fit.size = size;
-                return !slot.blockedTypes.containsAny(types) && hasSupportedMimes(slot.mimes);
+    static boolean fits(long[] words, int from, int to, BannerSlot slot, Fit fit) {
+        int types = Clauses.end(words, from);
+        for (int at = from + 1; at < types; at++) {
+            fit.width = Clauses.high(words[at]);
+            fit.height = Clauses.low(words[at]);
+            if (slot.takes(fit.width, fit.height)) {
+                int mimes = Clauses.end(words, types);
+                return !slot.blockedTypes.containsAny(words, types + 1, mimes)
+                        && hasSupportedMimes(words, mimes, to, slot.mimes);
             }
         }
         return false;
     }
 
-    private boolean hasSupportedMimes(KeySet supported) {
+    private static boolean hasSupportedMimes(long[] words, int mimes, int to, KeySet supported) {
         return supported.isEmpty()
-                || (mimes.length == 0 ? supported.containsAny(USUAL_MIMES) : supported.containsAll(mimes));
+                || (mimes == to
+                        ? supported.containsAny(USUAL_MIMES, 0, USUAL_MIMES.length)
+                        : supported.containsAll(words, mimes + 1, to));
     }
 
     private static List<Integer> typesSeenIn(String markup) {
-        List<Integer> types = new ArrayList<>();
-        if (hasTag(markup, "script")) {
-            types.add(SCRIPT_AD);
+        boolean script = false;
+        boolean iframe = false;
+        boolean image = false;
+        for (int tag = markup.indexOf('<') + 1; tag > 0; tag = markup.indexOf('<', tag) + 1) {
+            script |= startsWith(markup, tag, "script");
+            iframe |= startsWith(markup, tag, "iframe");
+            image |= startsWith(markup, tag, "img");
         }
-        if (hasTag(markup, "iframe")) {
-            types.add(IFRAME_AD);
+        if (script && iframe) {
+            return List.of(SCRIPT_AD, IFRAME_AD);
         }
-        return types.isEmpty() ? List.of(hasTag(markup, "img") ? IMAGE_AD : TEXT_AD) : types;
+        return List.of(script ? SCRIPT_AD : iframe ? IFRAME_AD : image ? IMAGE_AD : TEXT_AD);
     }
 
-    private static boolean hasTag(String markup, String name) {
-        for (int open = markup.indexOf('<'); open >= 0; open = markup.indexOf('<', open + 1)) {
-            if (markup.regionMatches(true, open + 1, name, 0, name.length())) {
-                return true;
-            }
-        }
-        return false;
+    private static boolean startsWith(String markup, int at, String name) {
+        return markup.regionMatches(true, at, name, 0, name.length());
     }
 }

@@ -1,60 +1,88 @@
 package org.tamberlane.auction.rules;
 
+import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
-import org.tamberlane.auction.key.Kind;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
+import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /** Everything that decides whether one campaign may bid on an imp, money aside. Immutable. */
 public final class CampaignRules {
-    public final long cpmNanos;
-    public final Audience audience;
+    /** The {@link Clauses} of its {@link Audience}, and then an {@link Ad} for each creative. Not to be changed. */
+    public final long[] words;
+
+    private final int firstAd;
+    private final long cpmNanos;
 
     /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
-    public final long[] deals;
+    private final boolean namesDeals;
 
-    private final Ad[] ads;
+    /** Null unless it names hours. */
+    private final @Nullable ZoneId zone;
 
-    public CampaignRules(Offer offer) {
+    /** By creative, if any is native. */
+    private final @Nullable NativeAssets @Nullable [] nativeAssets;
+
+    public CampaignRules(Offer offer, Clauses scratch) {
+        List<Creative> creatives = offer.creatives();
+        scratch.clear();
+        Audience.write(offer, scratch);
+        firstAd = scratch.size();
+        for (int i = 0; i < creatives.size(); i++) {
+            Ad.write(creatives.get(i), scratch);
+        }
+        words = scratch.toArray();
         cpmNanos = offer.bidCpm().nanos();
-        audience = new Audience(offer);
-        deals = Kind.DEAL.keys(offer.targeting().deals());
-        ads = new Ad[offer.creatives().size()];
-        Arrays.setAll(ads, i -> Ad.of(offer.creatives().get(i)));
+        namesDeals = !offer.targeting().deals().isEmpty();
+        zone = offer.targeting().hoursOfWeek().isEmpty() ? null : offer.timeZone();
+        nativeAssets = nativeAssets(creatives);
+    }
+
+    /** Where one of the {@link Audience}'s lists starts in the words, or -1 if the campaign has none such. */
+    public int find(int list) {
+        return Clauses.find(list, words, 0, firstAd);
     }
 
     /** Whether the campaign may bid, and if so how. Each creative that fits has the same chance. */
     public boolean match(Opportunity opportunity, SplittableRandom random, Fit fit) {
-        if (!audience.includes(opportunity)) {
+        if (!Audience.includes(words, firstAd, zone, opportunity)) {
             return false;
         }
         int fitting = 0;
-        int chosen = 0;
-        for (int i = 0; i < ads.length; i++) {
-            if (fits(ads[i], opportunity, fit)) {
-                fitting++;
-                chosen = fitting == 1 || random.nextInt(fitting) == 0 ? i : chosen;
+        int chosenAd = 0;
+        int chosenIndex = 0;
+        int index = 0;
+        for (int ad = firstAd; ad < words.length; ad = Clauses.end(words, ad), index++) {
+            if (fits(ad, index, opportunity, fit) && (++fitting == 1 || random.nextInt(fitting) == 0)) {
+                chosenAd = ad;
+                chosenIndex = index;
             }
         }
-        fit.creativeIndex = chosen;
-        return fitting > 0 && (ads.length == 1 || fits(ads[chosen], opportunity, fit));
+        fit.creativeIndex = chosenIndex;
+        // The fit describes the creative tried last.
+        return fitting > 0 && (chosenIndex == index - 1 || fits(chosenAd, chosenIndex, opportunity, fit));
     }
 
-    private boolean fits(Ad ad, Opportunity opportunity, Fit fit) {
-        return ad.fits(opportunity, fit) && meetsTerms(ad, opportunity, fit);
+    private boolean fits(int ad, int index, Opportunity opportunity, Fit fit) {
+        return Ad.fits(words, ad, nativeAssets == null ? null : nativeAssets[index], opportunity, fit)
+                && meetsTerms(ad, opportunity, fit);
     }
 
-    private boolean meetsTerms(Ad ad, Opportunity opportunity, Fit fit) {
+    private boolean meetsTerms(int ad, Opportunity opportunity, Fit fit) {
         fit.cpmNanos = cpmNanos;
         fit.deal = null;
-        if (deals.length == 0) {
-            return opportunity.hasOpenAuction() && cpmNanos >= ad.openFloorCpmNanos(opportunity.imp);
+        if (!namesDeals) {
+            return opportunity.hasOpenAuction() && cpmNanos >= Ad.openFloorCpmNanos(words, ad, opportunity.imp);
         }
+        int deals = find(Audience.DEALS);
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
             Deal deal = opportunity.marketplace.deals.get(i);
-            if (Arrays.binarySearch(deals, deal.key) >= 0 && meetsDeal(deal, ad, opportunity, fit)) {
+            if (Arrays.binarySearch(words, deals + 1, Clauses.end(words, deals), deal.key) >= 0
+                    && meetsDeal(deal, ad, opportunity, fit)) {
                 fit.deal = deal;
                 return true;
             }
@@ -63,13 +91,13 @@ public final class CampaignRules {
     }
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */
-    private boolean meetsDeal(Deal deal, Ad ad, Opportunity opportunity, Fit fit) {
-        if (!deal.isOpenTo(opportunity.seat) || !ad.isAmong(deal.allowedAdvertisers)) {
+    private boolean meetsDeal(Deal deal, int ad, Opportunity opportunity, Fit fit) {
+        if (!deal.isOpenTo(opportunity.seat) || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
             return false;
         }
-        long floor = deal.floor.cpmNanos(ad.durationSeconds());
+        long floor = deal.floor.cpmNanos(Ad.durationSeconds(words, ad));
         if (floor == Floor.UNSTATED) {
-            return opportunity.imp.floor.inDollars && cpmNanos >= ad.openFloorCpmNanos(opportunity.imp);
+            return opportunity.imp.floor.inDollars && cpmNanos >= Ad.openFloorCpmNanos(words, ad, opportunity.imp);
         }
         if (cpmNanos < floor) {
             return false;
@@ -78,5 +106,16 @@ public final class CampaignRules {
             fit.cpmNanos = floor;
         }
         return true;
+    }
+
+    private static @Nullable NativeAssets @Nullable [] nativeAssets(List<Creative> creatives) {
+        @Nullable NativeAssets[] assets = null;
+        for (int i = 0; i < creatives.size(); i++) {
+            if (creatives.get(i).format() instanceof Creative.Native parts) {
+                assets = assets != null ? assets : new NativeAssets[creatives.size()];
+                assets[i] = new NativeAssets(parts.assets());
+            }
+        }
+        return assets;
     }
 }

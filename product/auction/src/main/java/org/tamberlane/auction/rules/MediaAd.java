@@ -3,75 +3,79 @@ package org.tamberlane.auction.rules;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
-import org.tamberlane.auction.request.Floor;
-import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.campaign.Creative;
 
-/** A video or an audio spot. */
-final class MediaAd extends Ad {
+/** What is particular to a video or an audio spot, as {@link Clauses}. */
+final class MediaAd {
+    private static final int MIMES = 0;
+    private static final int DURATION = 1;
+    private static final int PROTOCOL = 2;
+    private static final int BITRATE = 3;
+    private static final int SKIPPABLE = 4;
+    private static final int SIZES = 5;
+
+    /** The operand is the {@code linearity} of the players that it can't go in. */
+    private static final int WRONG_LINEARITY = 6;
+
     private static final int LINEAR = 1;
     private static final int NON_LINEAR = 2;
 
-    private final long[] mimes;
-    private final int durationSeconds;
-    private final int protocol;
-    private final int bitrateKbps;
-    private final Creative.@Nullable Video video;
+    private MediaAd() {}
 
-    MediaAd(Creative creative, Creative.Media media, Creative.@Nullable Video video) {
-        super(creative);
-        mimes = Kind.MIME.keys(media.mimes());
-        durationSeconds = media.durationSeconds();
-        protocol = media.protocol();
-        bitrateKbps = media.bitrateKbps();
-        this.video = video;
-    }
-
-    @Override
-    MediaSlot slot(Imp imp) {
-        return video != null ? imp.video : imp.audio;
-    }
-
-    @Override
-    int durationSeconds() {
-        return durationSeconds;
-    }
-
-    /** A floor for this duration takes the place of the imp's. */
-    @Override
-    long openFloorCpmNanos(Imp imp) {
-        long floor = slot(imp).floor.cpmNanos(durationSeconds);
-        return floor != Floor.UNSTATED ? floor : super.openFloorCpmNanos(imp);
-    }
-
-    @Override
-    boolean fitsSlot(Imp imp, Fit fit) {
-        MediaSlot slot = slot(imp);
-        fit.size = null;
-        return slot.mimes.containsAny(mimes)
-                && durationSeconds >= slot.minSeconds
-                && durationSeconds <= slot.maxSeconds
-                && slot.exactDurations.allows(KeySet.code(durationSeconds))
-                && slot.protocols.allows(KeySet.code(protocol))
-                && (bitrateKbps == 0 || (bitrateKbps >= slot.minKbps && bitrateKbps <= slot.maxKbps))
-                && (video == null || fitsPlayer(video, slot, fit));
-    }
-
-    private static boolean fitsPlayer(Creative.Video video, MediaSlot player, Fit fit) {
-        if (player.linearity == (video.linear() ? NON_LINEAR : LINEAR)
-                || (video.skippable() && !player.allowsSkipping)) {
-            return false;
+    static void write(Creative.Media media, Creative.@Nullable Video video, Clauses out) {
+        out.keys(MIMES, Kind.MIME, media.mimes());
+        out.open(DURATION, media.durationSeconds());
+        out.open(PROTOCOL, media.protocol());
+        if (media.bitrateKbps() != 0) {
+            out.open(BITRATE, media.bitrateKbps());
         }
-        for (int i = 0; i < video.sizes().size(); i++) {
-            Creative.Size size = video.sizes().get(i);
-            if (player.width <= 0
-                    || player.height <= 0
-                    || (size.width() == player.width && size.height() == player.height)) {
-                fit.size = size;
+        if (video == null) {
+            return;
+        }
+        out.open(WRONG_LINEARITY, video.linear() ? NON_LINEAR : LINEAR);
+        if (video.skippable()) {
+            out.open(SKIPPABLE, 0);
+        }
+        if (!video.sizes().isEmpty()) {
+            int sizes = out.open(SIZES, 0);
+            video.sizes().forEach(size -> out.add(Clauses.pack(size.width(), size.height())));
+            out.close(sizes);
+        }
+    }
+
+    static boolean fits(long[] words, int start, int end, MediaSlot slot, Fit fit) {
+        for (int clause = start, to; clause < end; clause = to) {
+            to = Clauses.end(words, clause);
+            int value = Clauses.operand(words[clause]);
+            boolean holds = switch (Clauses.code(words[clause])) {
+                case MIMES -> slot.mimes.containsAny(words, clause + 1, to);
+                case DURATION ->
+                    value >= slot.minSeconds
+                            && value <= slot.maxSeconds
+                            && slot.exactDurations.allows(KeySet.code(value));
+                case PROTOCOL -> slot.protocols.allows(KeySet.code(value));
+                case BITRATE -> value >= slot.minKbps && value <= slot.maxKbps;
+                case WRONG_LINEARITY -> slot.linearity != value;
+                case SKIPPABLE -> slot.allowsSkipping;
+                case SIZES -> fitsPlayer(words, clause + 1, to, slot, fit);
+                default -> throw new IllegalStateException("not a video's or audio spot's clause");
+            };
+            if (!holds) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean fitsPlayer(long[] sizes, int from, int to, MediaSlot player, Fit fit) {
+        for (int at = from; at < to; at++) {
+            if (player.width <= 0 || player.height <= 0 || sizes[at] == Clauses.pack(player.width, player.height)) {
+                fit.width = Clauses.high(sizes[at]);
+                fit.height = Clauses.low(sizes[at]);
                 return true;
             }
         }
-        return video.sizes().isEmpty();
+        return false;
     }
 }

@@ -4,6 +4,7 @@ import java.net.URLConnection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
 import org.tamberlane.campaign.Creative;
 
@@ -19,6 +20,20 @@ public final class NativeAssets {
         mimes = assets.stream()
                 .mapToLong(asset -> asset instanceof Creative.Image image ? mimeOf(image.url()) : Kind.NO_KEY)
                 .toArray();
+    }
+
+    /** Whether they supply every required asset, and at least one. */
+    boolean fill(NativeSlot slot) {
+        boolean suppliesAny = false;
+        for (int i = 0; i < slot.assets.size(); i++) {
+            WantedAsset wanted = slot.assets.get(i);
+            boolean supplied = find(wanted) != null;
+            if (wanted.required && !supplied) {
+                return false;
+            }
+            suppliesAny |= supplied;
+        }
+        return suppliesAny;
     }
 
     /** The first asset that will do. */

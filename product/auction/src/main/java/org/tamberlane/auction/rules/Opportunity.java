@@ -3,29 +3,42 @@ package org.tamberlane.auction.rules;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.time.Instant;
 import java.time.ZoneId;
+import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
 
 /** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
 public final class Opportunity {
+    static final int HOURS_PER_WEEK = 168;
+
     private static final long SECONDS_PER_HOUR = 3600;
-    private static final int HOURS_PER_WEEK = 168;
     private static final int EPOCH_HOUR_OF_WEEK = 72; // 1970 began on a Thursday
 
     public final BidRequest request;
     public Imp imp = new Imp();
     public Marketplace marketplace = new Marketplace();
-    public long exchange;
     public long seat;
     public long wallMillis;
 
+    private final Text setting = new Text();
+    private String exchangeName = "";
     private final Object2IntOpenHashMap<ZoneId> hourOfWeekByZone = new Object2IntOpenHashMap<>();
     private long hoursKnownForMinute;
 
     public Opportunity(BidRequest request) {
         this.request = request;
         hourOfWeekByZone.defaultReturnValue(-1);
+    }
+
+    /** Starts on the request last read. */
+    public void open(ExchangeSettings exchange, long nowMillis) {
+        exchangeName = exchange.name();
+        String seatName = exchange.seat();
+        seat = seatName == null ? Kind.NO_KEY : Kind.SEAT.key(setting.copy(seatName));
+        wallMillis = nowMillis;
     }
 
     public void select(Imp next) {
@@ -53,6 +66,10 @@ public final class Opportunity {
                 && !(imp.video.offered && imp.video.floor.dependsOnDuration())
                 && !(imp.audio.offered && imp.audio.floor.dependsOnDuration());
         return onlyImpFloor ? Math.max(0, imp.floor.flatCpmNanos) : 0;
+    }
+
+    long exchange() {
+        return Kind.EXCHANGE.key(setting.copy(exchangeName));
     }
 
     /** From 0, for the first hour of Monday. */

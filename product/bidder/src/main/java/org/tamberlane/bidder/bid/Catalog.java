@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +25,14 @@ public final class Catalog {
 
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
+    /** Edits this far apart are not of one bulk edit. */
+    private static final long QUIET_MILLIS = 1_000;
+
     private final int shards;
     private final Executor indexer;
+    private final Executor afterQuiet;
+    private final Object building = new Object();
+    private final AtomicLong finishedRuns = new AtomicLong();
     private final Map<Integer, Pending> pendingBySlot = new HashMap<>();
     private volatile boolean indexing;
     private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
@@ -33,6 +42,7 @@ public final class Catalog {
     public Catalog(int shards, Executor indexer) {
         this.shards = shards;
         this.indexer = indexer;
+        afterQuiet = CompletableFuture.delayedExecutor(QUIET_MILLIS, TimeUnit.MILLISECONDS, indexer);
     }
 
     public Wallet.Listener listenerFor(int shard) {
@@ -89,7 +99,20 @@ public final class Catalog {
 
     private void indexPending() {
         for (List<Pending> batch = takePending(); !batch.isEmpty(); batch = takePending()) {
-            index = index.with(batch.stream().map(this::entry).toList());
+            List<Pending> changes = batch;
+            synchronized (building) {
+                index = index.with(() -> changes.stream().map(this::entry).iterator());
+            }
+        }
+        long run = finishedRuns.incrementAndGet();
+        afterQuiet.execute(() -> tidyIfLatest(run));
+    }
+
+    private void tidyIfLatest(long run) {
+        synchronized (building) {
+            if (!indexing && finishedRuns.get() == run) {
+                index = index.tidied();
+            }
         }
     }
 

@@ -1,0 +1,38 @@
+package org.tamberlane.auction.index;
+
+import org.tamberlane.campaign.Money;
+
+/** A campaign's place in the order of the auction: one word, with the price in its high bits and the slot in its low. */
+final class Rank {
+    static final int SLOT_BITS = 24;
+    static final int MAX_SLOT = (1 << SLOT_BITS) - 1;
+
+    private static final long NANOS_PER_MICRO = 1000;
+    private static final long MAX_CPM_MICROS = Long.MAX_VALUE >> SLOT_BITS;
+
+    private Rank() {}
+
+    static long of(long cpmNanos, int slot) {
+        if (slot < 0 || slot > MAX_SLOT) {
+            throw new IllegalArgumentException("slot " + slot + " is not between 0 and " + MAX_SLOT);
+        }
+        if (cpmNanos < 0 || cpmNanos % NANOS_PER_MICRO != 0 || cpmNanos / NANOS_PER_MICRO > MAX_CPM_MICROS) {
+            throw new IllegalArgumentException("no valid campaign bids " + Money.format(cpmNanos));
+        }
+        return (cpmNanos / NANOS_PER_MICRO) << SLOT_BITS | slot;
+    }
+
+    /** The lowest rank whose price is at least the floor. */
+    static long lowest(long floorCpmNanos) {
+        return Math.min(Math.ceilDiv(floorCpmNanos, NANOS_PER_MICRO), MAX_CPM_MICROS) << SLOT_BITS;
+    }
+
+    static int slot(long rank) {
+        return (int) rank & MAX_SLOT;
+    }
+
+    /** The rank without its slot. */
+    static long price(long rank) {
+        return rank & ~(long) MAX_SLOT;
+    }
+}

@@ -1,0 +1,134 @@
+package org.tamberlane.auction.rules;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+
+/**
+ * The layout of a campaign's rules, which lie in one {@code long[]} so that a match reads a few adjacent cache lines.
+ * They are a run of <em>clauses</em>, and a rule that restricts nothing has none. A clause is a header and then its body:
+ * sorted keys, numbers, or more clauses. The header holds a code, the body's length and one number, the operand.
+ *
+ * <p>An instance writes clauses, and is reused by one thread.
+ */
+public final class Clauses {
+    private static final int CODE_BITS = 6;
+    private static final int MAX_BODY_WORDS = (1 << (Integer.SIZE - CODE_BITS)) - 1;
+
+    /** Stands for a blank value, since dropping that could turn a list into no restriction at all. */
+    private static final long UNMATCHED_KEY = -1;
+
+    private final LongArrayList words = new LongArrayList();
+    private final KeySet keys = new KeySet();
+    private final Text text = new Text();
+
+    static int code(long header) {
+        return (int) header & ((1 << CODE_BITS) - 1);
+    }
+
+    static int operand(long header) {
+        return high(header);
+    }
+
+    /** Where the clause that starts here ends, and the next starts. */
+    public static int end(long[] words, int clause) {
+        return clause + 1 + ((int) words[clause] >>> CODE_BITS);
+    }
+
+    /** The first clause with this code among those in a range, or -1. */
+    static int find(int code, long[] words, int from, int to) {
+        for (int clause = from; clause < to; clause = end(words, clause)) {
+            if (code(words[clause]) == code) {
+                return clause;
+            }
+        }
+        return -1;
+    }
+
+    static long pack(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+    }
+
+    static int high(long word) {
+        return (int) (word >> Integer.SIZE);
+    }
+
+    static int low(long word) {
+        return (int) word;
+    }
+
+    /** Starts a clause, and returns what {@link #close} needs. Until then its body is empty. */
+    int open(int code, int operand) {
+        words.add(pack(operand, code));
+        return words.size() - 1;
+    }
+
+    void add(long word) {
+        words.add(word);
+    }
+
+    void close(int clause) {
+        int length = words.size() - clause - 1;
+        if (length > MAX_BODY_WORDS) {
+            throw new IllegalArgumentException("no valid campaign has a list of " + length);
+        }
+        words.set(clause, words.getLong(clause) | (long) length << CODE_BITS);
+    }
+
+    long key(Kind kind, String value) {
+        return kind.key(text.copy(value));
+    }
+
+    /** Adds the value's key, and then those of its parents. */
+    void addWithParents(Kind kind, String value) {
+        keys.clear();
+        kind.addWithParents(text.copy(value), keys);
+        for (int i = 0; i < keys.size(); i++) {
+            words.add(keys.get(i));
+        }
+    }
+
+    /** A clause of the values' keys, if there are any. */
+    void keys(int code, Kind kind, List<String> values) {
+        if (!values.isEmpty()) {
+            int clause = open(code, 0);
+            for (int i = 0; i < values.size(); i++) {
+                long key = key(kind, values.get(i));
+                words.add(key == Kind.NO_KEY ? UNMATCHED_KEY : key);
+            }
+            closeSorted(clause);
+        }
+    }
+
+    /** A clause of the numeric codes' keys, if there are any. */
+    void codes(int code, List<Integer> values) {
+        if (!values.isEmpty()) {
+            int clause = open(code, 0);
+            for (int i = 0; i < values.size(); i++) {
+                words.add(KeySet.code(values.get(i)));
+            }
+            closeSorted(clause);
+        }
+    }
+
+    /** Closes a clause with its keys sorted and distinct. */
+    void closeSorted(int clause) {
+        words.size(KeySet.sortDistinct(words.elements(), clause + 1, words.size()));
+        close(clause);
+    }
+
+    int size() {
+        return words.size();
+    }
+
+    void clear() {
+        words.clear();
+    }
+
+    long[] toArray() {
+        return Arrays.copyOf(words.elements(), words.size());
+    }
+}
