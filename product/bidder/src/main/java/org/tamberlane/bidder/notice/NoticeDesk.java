@@ -4,17 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
@@ -36,7 +31,8 @@ public final class NoticeDesk implements AutoCloseable {
     static final int SPOOL_WINS_AT = 100_000;
 
     private static final int REFUSE_WINS_AT = 200_000;
-    private static final int BATCH_NOTICES = 2_000;
+    private static final long WIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long LOSS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
     private record Entry(Notice notice, Consumer<NoticeOutcome> sender) {
         boolean isWin() {
@@ -49,7 +45,9 @@ public final class NoticeDesk implements AutoCloseable {
     private final Executor control;
     private final Courier courier;
     private final SpoolKeeper spool;
-    private final Queue<Entry> inbox = new ConcurrentLinkedQueue<>();
+    // Apart, so that a broker or the ledger can shed the losses and keep the wins.
+    private final Batches<Entry> newWins = new Batches<>(WIN_GAP_NANOS);
+    private final Batches<Entry> newLosses = new Batches<>(LOSS_GAP_NANOS);
     private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
     /** Notices that only this process's memory holds. */
     private final AtomicInteger inMemory = new AtomicInteger();
@@ -67,15 +65,13 @@ public final class NoticeDesk implements AutoCloseable {
             sender.accept(NoticeOutcome.UNSAVED);
         } else {
             inMemory.incrementAndGet();
-            inbox.add(entry);
+            (entry.isWin() ? newWins : newLosses).add(entry);
         }
     }
 
     public void tick(String broker, long nowNanos) {
-        for (List<Entry> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-            // Apart, so that a broker or the ledger can shed the losses and keep the wins.
-            batch.stream().collect(Collectors.groupingBy(Entry::isWin)).values().forEach(kind -> start(kind, nowNanos));
-        }
+        newWins.takeDue(nowNanos, isOverloaded()).forEach(batch -> start(batch, nowNanos));
+        newLosses.takeDue(nowNanos, false).forEach(batch -> start(batch, nowNanos));
         Attempt oldest;
         while ((oldest = attempts.peek()) != null
                 && (oldest.receipts().isDone() || nowNanos - oldest.startNanos() >= PATIENCE_NANOS)) {
@@ -101,15 +97,6 @@ public final class NoticeDesk implements AutoCloseable {
 
     public long spoolBytes() {
         return spool.bytes();
-    }
-
-    private List<Entry> takeBatch() {
-        List<Entry> batch = new ArrayList<>();
-        Entry next;
-        while (batch.size() < BATCH_NOTICES && (next = inbox.poll()) != null) {
-            batch.add(next);
-        }
-        return batch;
     }
 
     private void start(List<Entry> batch, long nowNanos) {
@@ -143,8 +130,7 @@ public final class NoticeDesk implements AutoCloseable {
     }
 
     private CompletableFuture<?> commitEventually(List<Notice> wins) {
-        return CompletableFuture.allOf(wins.stream()
-                .gather(Gatherers.windowFixed(BATCH_NOTICES))
+        return CompletableFuture.allOf(Batches.split(wins).stream()
                 .map(batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(courier::carry, control))
                 .toArray(CompletableFuture<?>[]::new));
     }
