@@ -1,45 +1,40 @@
 package org.tamberlane.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.http.HeldResponses.Held;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
+import org.tamberlane.http.socket.ClientSocket;
 
 /** One client's requests, handed to the handler and answered in order. It belongs to its worker's thread. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class Connection extends ChannelInboundHandlerAdapter implements Responder {
+final class Connection implements ClientSocket.Listener, Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_WAITING_ANSWERS = 4096;
-    /** With fewer requests in the loop's hands, a wait was a pause and not a queue. */
-    private static final int QUEUE_REQUESTS = 64;
     /** Closing with input unread resets the connection, which can destroy the last answer. */
     private static final Duration LINGER = Duration.ofSeconds(2);
 
     private final Worker worker;
-    private final Channel channel;
-    private final SocketGate gate;
-    private final RequestReader reader;
-    private final ArrayDeque<Place> waiting = new ArrayDeque<>(1);
+    private final ClientSocket socket;
+
+    /** Present while there are bytes to serve. */
+    private @Nullable RequestReader reader;
+    /** The latest answer, if it has a deadline. It leaves with the rest of the round's. */
+    private @Nullable Held held;
+
+    private @Nullable Place firstWaiting;
+    private @Nullable Place lastWaiting;
+    private int waiting;
 
     private long arrivalNanos;
     private long lastReadArrivalNanos;
@@ -47,7 +42,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
     private boolean acceptsGzip;
     private boolean serving;
     private boolean postponed;
-    private boolean unflushed;
     private boolean writeQueued;
     /** The request being handled, or an earlier one, is the last that will be answered. */
     private boolean ending;
@@ -55,61 +49,66 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
     private boolean ended;
     private boolean inputClosed;
 
-    Connection(Worker worker, Channel channel, SocketGate gate, RequestReader reader) {
+    Connection(Worker worker, ClientSocket socket) {
         this.worker = worker;
-        this.channel = channel;
-        this.gate = gate;
-        this.reader = reader;
+        this.socket = socket;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        var bytes = (ByteBuf) message;
-        try {
-            while (bytes.isReadable() && !ending) {
-                int length = Math.min(bytes.readableBytes(), worker.input.length);
-                bytes.readBytes(worker.input, 0, length);
-                if (!postponed) {
-                    lastReadArrivalNanos = gate.earliestArrivalNanos();
-                }
-                if (reader.isEmpty()) {
-                    arrivalNanos = lastReadArrivalNanos;
-                }
-                reader.feed(worker.input, length);
-                serve();
+    public void received(ByteBuf bytes, long earliestArrivalNanos) {
+        while (bytes.isReadable() && !ending) {
+            int length = Math.min(bytes.readableBytes(), worker.input.length);
+            bytes.readBytes(worker.input, 0, length);
+            if (!postponed) {
+                lastReadArrivalNanos = earliestArrivalNanos;
             }
-        } catch (RefusedException e) {
-            refuse(e);
-        } finally {
-            bytes.release();
+            if (reader == null) {
+                reader = worker.lendReader();
+                arrivalNanos = lastReadArrivalNanos;
+            }
+            serve(reader, length);
         }
     }
 
-    private void serve() throws RefusedException {
+    /** Serves what the reader holds, and {@code newBytes} more from the worker's array. */
+    private void serve(RequestReader requests, int newBytes) {
+        boolean keepsBytes = false;
         serving = true;
+        postponed = false;
         try {
-            postponed = false;
+            requests.feed(worker.input, newBytes);
             Request request;
-            while (!ending && !postponed && (request = reader.peek()) != null) {
-                handle(request);
+            while (!ending && !postponed && (request = requests.peek()) != null) {
+                handle(request, requests);
             }
-            if (ending) {
-                reader.discard();
-                return;
-            }
-            if (!postponed && reader.takeExpectation()) {
+            if (!ending && !postponed && requests.takeExpectation()) {
                 send(Answer.CONTINUE);
             }
-            reader.keepRest();
+            if (!ending && !requests.isEmpty()) {
+                requests.keepRest();
+                keepsBytes = true;
+            }
+        } catch (RefusedException e) {
+            ending = true;
+            postponed = false;
+            send(e.refusal().answer());
+        } catch (RuntimeException e) {
+            LOG.error("Failed to serve a request", e);
+            ending = true;
+            socket.close();
         } finally {
             serving = false;
+            if (!keepsBytes) {
+                returnReader();
+            }
         }
     }
 
-    private void handle(Request request) {
+    private void handle(Request request, RequestReader requests) {
+        sendHeld();
         worker.clock.countRequest();
         acceptsGzip = request.acceptsGzip();
-        ending = request.closes() || (worker.isDraining() && !reader.hasMore());
+        ending = request.closes() || (worker.isDraining() && !requests.hasMore());
         try {
             worker.handler.handle(request, this);
         } catch (RefusedException e) {
@@ -118,17 +117,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
         if (postponed) {
             ending = false;
         } else {
-            reader.advance();
+            requests.advance();
             arrivalNanos = lastReadArrivalNanos;
             lastRequestNanos = worker.clock.emptyAtNanos();
         }
     }
 
-    private void refuse(RefusedException cause) {
-        ending = true;
-        postponed = false;
-        reader.discard();
-        send(cause.refusal().answer());
+    private void returnReader() {
+        if (reader != null) {
+            worker.takeBack(reader);
+            reader = null;
+        }
     }
 
     @Override
@@ -138,151 +137,140 @@ final class Connection extends ChannelInboundHandlerAdapter implements Responder
 
     @Override
     public long backlogNanos(long nowNanos) {
-        return worker.clock.recentRequests() < QUEUE_REQUESTS ? 0 : nowNanos - lastReadArrivalNanos;
+        return worker.clock.hasQueue() ? nowNanos - lastReadArrivalNanos : 0;
+    }
+
+    @Override
+    public boolean isOverloaded(long nowNanos) {
+        return worker.clock.isOverloaded(nowNanos);
     }
 
     @Override
     public void send(Answer answer) {
-        if (waiting.isEmpty()) {
-            write(answer, ending);
+        sendHeld();
+        if (waiting == 0) {
+            socket.write(answer.bytes(ending));
         } else {
-            var place = new Place(ending);
-            place.answer = answer;
-            waiting.add(place);
+            addPlace().answer = answer;
         }
     }
 
     @Override
-    public boolean sendBefore(long deadlineNanos, ByteBuffer json) {
-        flush();
-        if (!waiting.isEmpty() || !gate.clear()) {
-            return false;
+    public void sendBefore(long deadlineNanos, ByteBuffer json, Outcome outcome) {
+        try {
+            if (waiting == 0) {
+                held = worker.responses.hold(json, acceptsGzip, ending, deadlineNanos, outcome);
+            } else {
+                send(Answer.NO_CONTENT);
+            }
+        } finally {
+            if (held == null) {
+                outcome.accept(false);
+            }
         }
-        ByteBuf response = channel.alloc().directBuffer(json.remaining() + 256);
-        worker.encoder.encode(json, acceptsGzip, ending, response);
-        return gate.sendBefore(deadlineNanos, response);
+    }
+
+    private void sendHeld() {
+        Held response = held;
+        held = null;
+        if (response != null && !worker.responses.send(response, socket)) {
+            socket.write(Answer.NO_CONTENT.bytes(response.last()));
+        }
     }
 
     @Override
     public Consumer<Answer> defer() {
-        var place = new Place(ending);
-        waiting.add(place);
-        return place;
+        return addPlace();
     }
 
     @Override
     public boolean postponeIfBehind() {
-        postponed = !waiting.isEmpty();
+        postponed = waiting > 0;
         return postponed;
     }
 
-    private void write(Answer answer, boolean last) {
-        if (channel.isActive()) {
-            channel.write(answer.encode(channel.alloc(), last), channel.voidPromise());
-            unflushed = true;
+    private Place addPlace() {
+        var place = new Place(ending);
+        if (lastWaiting == null) {
+            firstWaiting = place;
+        } else {
+            lastWaiting.next = place;
         }
-    }
-
-    private void flush() {
-        if (unflushed) {
-            unflushed = false;
-            channel.flush();
-        }
+        lastWaiting = place;
+        waiting++;
+        return place;
     }
 
     void writeWaiting() {
         writeQueued = false;
-        Place first;
-        while ((first = waiting.peek()) != null && first.answer != null) {
-            write(first.answer, waiting.remove().last);
+        while (firstWaiting != null && firstWaiting.answer != null) {
+            socket.write(firstWaiting.answer.bytes(firstWaiting.last));
+            firstWaiting = firstWaiting.next;
+            waiting--;
         }
-        if (postponed && waiting.isEmpty() && channel.isActive()) {
-            try {
-                serve();
-            } catch (RefusedException e) {
-                refuse(e);
-            } catch (RuntimeException e) {
-                channel.pipeline().fireExceptionCaught(e);
+        if (waiting == 0) {
+            lastWaiting = null;
+            if (postponed && reader != null && socket.isOpen()) {
+                serve(reader, 0);
             }
         }
         settle();
     }
 
     /** Flushes, then reads on, holds the client back or ends the connection, as its state requires. */
-    private void settle() {
+    @Override
+    public void settle() {
         if (serving) {
             return;
         }
-        flush();
-        if (!channel.isActive()) {
+        sendHeld();
+        socket.flush();
+        if (!socket.isOpen()) {
             return;
         }
-        if (inputClosed && waiting.isEmpty()) {
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-        } else if (ending && waiting.isEmpty()) {
+        if (inputClosed && waiting == 0) {
+            socket.finish();
+        } else if (ending && waiting == 0) {
             end();
         } else if (!inputClosed) {
-            gate.setReading(!postponed && waiting.size() < MAX_WAITING_ANSWERS && channel.isWritable());
+            socket.setReading(!postponed && waiting < MAX_WAITING_ANSWERS && socket.isWritable());
         }
     }
 
     private void end() {
-        if (ended) {
-            return;
+        if (!ended) {
+            ended = true;
+            socket.setReading(true);
+            socket.finishOutput();
+            worker.loop.schedule(socket::close, LINGER.toNanos(), TimeUnit.NANOSECONDS);
         }
-        ended = true;
-        gate.setReading(true);
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
-        (tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound())
-                .addListener(written -> ((DuplexChannel) channel).shutdownOutput());
-        channel.eventLoop().schedule(() -> channel.close(), LINGER.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     void closeIfIdle(long nowNanos, Duration timeout) {
-        if (waiting.isEmpty() && nowNanos - lastRequestNanos > timeout.toNanos()) {
-            channel.close();
+        if (waiting == 0 && nowNanos - lastRequestNanos > timeout.toNanos()) {
+            socket.close();
         }
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    public void inputClosed() {
+        inputClosed = true;
         settle();
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        channel.eventLoop().execute(this::settle);
-    }
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
-            inputClosed = true;
-            settle();
-        }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        reader.discard();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException || cause instanceof DecoderException) {
-            LOG.debug("Lost the connection from {}", channel.remoteAddress());
-        } else {
-            LOG.error("Failed to serve a request from {}", channel.remoteAddress(), cause);
-        }
+    public void closed() {
         ending = true;
-        reader.discard(); // It may still point into the worker's array.
-        channel.close();
+        sendHeld(); // It can't be sent any more, but its outcome must be told.
+        returnReader();
+        worker.forget(this);
     }
 
     /** A request's place in the order of answers. */
     private final class Place implements Consumer<Answer> {
         private final boolean last;
         private @Nullable Answer answer;
+        private @Nullable Place next;
 
         Place(boolean last) {
             this.last = last;

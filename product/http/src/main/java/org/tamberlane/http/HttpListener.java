@@ -114,14 +114,14 @@ public final class HttpListener implements AutoCloseable {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             LOG.warn("Cannot accept connections: {}", cause.getMessage());
-            queue.distrustPollsUntil(System.nanoTime() + Long.MAX_VALUE / 2);
+            queue.setWatched(false, System.nanoTime());
             server.config().setAutoRead(false);
             acceptLoop.schedule(this::resume, ACCEPT_RETRY.toNanos(), TimeUnit.NANOSECONDS);
         }
 
         private void resume() {
             server.config().setAutoRead(true);
-            queue.distrustPollsUntil(System.nanoTime());
+            queue.setWatched(true, System.nanoTime());
         }
     }
 }

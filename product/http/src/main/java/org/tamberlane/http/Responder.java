@@ -6,20 +6,31 @@ import org.tamberlane.http.framing.Answer;
 
 /** Answers the request being handled. Answers leave in the order of their requests. Times are {@code nanoTime}s. */
 public interface Responder {
+    /** Hears what became of a response with a deadline. */
+    @FunctionalInterface
+    interface Outcome {
+        /** {@code maybeSent} is false only if the client will never get the response. */
+        void accept(boolean maybeSent);
+    }
+
     /** The earliest moment at which the request's first byte can have reached this machine. */
     long arrivalNanos();
 
     /** How long the whole request may have waited in a queue of others; zero if the event loop has no queue. */
     long backlogNanos(long nowNanos);
 
+    /** Whether the event loop is falling behind, and can catch up only if this request gets the cheapest answer. */
+    boolean isOverloaded(long nowNanos);
+
     void send(Answer answer);
 
     /**
-     * Sends a 200 with this JSON body, unless the deadline passes first or it would have to wait behind other bytes.
+     * Answers 200 with this JSON body, which is copied. If the deadline passes first, or the body would have to wait
+     * behind other bytes, it answers 204 instead. Either happens before the event loop next polls.
      *
-     * @return false if the client will never get it; the request then still needs an answer
+     * @param outcome hears which, exactly once and on this thread, even if this throws
      */
-    boolean sendBefore(long deadlineNanos, ByteBuffer json);
+    void sendBefore(long deadlineNanos, ByteBuffer json, Outcome outcome);
 
     /** Keeps the request's place in the order. The result takes the answer, once, on any thread. */
     Consumer<Answer> defer();

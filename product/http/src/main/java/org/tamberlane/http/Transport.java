@@ -1,6 +1,6 @@
 package org.tamberlane.http;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategy;
@@ -24,11 +24,11 @@ final class Transport {
 
     /** Starts an event loop that polls at least every {@code tick} while it is idle. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    static EventLoop startLoop(String name, SelectStrategy polls, Duration tick) {
+    static IoEventLoop startLoop(String name, SelectStrategy polls, Duration tick) {
         IoHandlerFactory io = Epoll.isAvailable()
                 ? EpollIoHandler.newFactory(MAX_EVENTS, () -> polls)
                 : NioIoHandler.newFactory(SelectorProvider.provider(), () -> polls);
-        EventLoop loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), io).next();
+        IoEventLoop loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), io).next();
         loop.scheduleWithFixedDelay(() -> {}, 0, tick.toNanos(), TimeUnit.NANOSECONDS);
         return loop;
     }

@@ -1,14 +1,11 @@
 package org.tamberlane.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SelectStrategy;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,15 +14,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.Gathering;
 import org.tamberlane.http.arrival.PollClock;
+import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.framing.BufferBudget;
-import org.tamberlane.http.framing.JsonResponseEncoder;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.http.guard.DeadlineRing;
+import org.tamberlane.http.socket.ChannelSocket;
+import org.tamberlane.http.socket.ClientSocket;
+import org.tamberlane.http.socket.DirectSocket;
+import org.tamberlane.http.socket.Rounds;
 
 /** One event loop, and what its connections share. Only the loop's thread touches the buffers. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -39,18 +38,19 @@ final class Worker {
 
     private final AtomicInteger connectionCount = new AtomicInteger();
 
+    private final Rounds rounds = new Rounds();
+
     final PollClock clock = new PollClock(System::nanoTime);
-    final EventLoop loop = Transport.startLoop(
-            "http", new Gathering(clock, connectionCount::get, System::nanoTime, LockSupport::parkNanos), TICK);
+    final IoEventLoop loop = startLoop();
     final byte[] input = new byte[READ_BYTES];
-    final JsonResponseEncoder encoder = new JsonResponseEncoder();
+    final HeldResponses responses = new HeldResponses();
     final RequestHandler handler;
 
     private final ListenerSettings settings;
     private final BufferBudget budget;
     private final @Nullable DeadlineRing ring;
-    private final RecvByteBufAllocator readBuffers = new ReadBuffers();
     private final Set<Connection> connections = new HashSet<>();
+    private @Nullable RequestReader spareReader;
     private volatile boolean draining;
 
     Worker(ListenerSettings settings, Function<EventLoop, RequestHandler> handlers) {
@@ -66,30 +66,44 @@ final class Worker {
         loop.scheduleWithFixedDelay(this::closeIdle, sweepNanos, sweepNanos, TimeUnit.NANOSECONDS);
     }
 
+    private IoEventLoop startLoop() {
+        var gathering = new Gathering(clock, connectionCount::get, System::nanoTime, LockSupport::parkNanos);
+        SelectStrategy turn = (pollNow, hasTasks) -> {
+            rounds.serve(); // Before the next poll, as the clock assumes.
+            return gathering.calculateStrategy(pollNow, hasTasks);
+        };
+        return Transport.startLoop("http", turn, TICK);
+    }
+
     /** Takes over a connection that was not yet in the accept queue at {@code earliestArrivalNanos}. */
     void adopt(Channel channel, long earliestArrivalNanos) {
         connectionCount.incrementAndGet();
         loop.execute(() -> {
-            SSLContext tls = settings.tls();
-            var gate = new SocketGate(channel, clock, earliestArrivalNanos, ring, tls != null);
-            var connection = new Connection(this, channel, gate, new RequestReader(settings.maxBodyBytes(), budget));
-            channel.config().setRecvByteBufAllocator(readBuffers);
-            channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-            channel.pipeline().addLast(gate);
-            if (tls != null) {
-                SSLEngine engine = tls.createSSLEngine();
-                engine.setUseClientMode(false);
-                // A handshake takes milliseconds, which the loop's other connections can't spare.
-                channel.pipeline().addLast(new SslHandler(engine, Thread::startVirtualThread));
-            }
-            channel.pipeline().addLast(connection);
+            var arrivals = new SocketClock(clock, earliestArrivalNanos, System.nanoTime());
+            ClientSocket socket = settings.tls() == null && channel instanceof UnixChannel unix
+                    ? new DirectSocket((Socket) unix.fd(), loop, rounds, arrivals, ring)
+                    : new ChannelSocket(channel, loop, arrivals, ring, settings.tls());
+            var connection = new Connection(this, socket);
             connections.add(connection);
-            channel.closeFuture().addListener(closed -> {
-                connections.remove(connection);
-                connectionCount.decrementAndGet();
-            });
-            loop.register(channel);
+            socket.open(connection);
         });
+    }
+
+    void forget(Connection closed) {
+        connections.remove(closed);
+        connectionCount.decrementAndGet();
+    }
+
+    /** A connection needs a reader only while it has unserved bytes, so most share one that stays in the cache. */
+    RequestReader lendReader() {
+        RequestReader reader = spareReader;
+        spareReader = null;
+        return reader != null ? reader : new RequestReader(settings.maxBodyBytes(), budget);
+    }
+
+    void takeBack(RequestReader reader) {
+        reader.discard();
+        spareReader = reader;
     }
 
     int connectionCount() {
@@ -113,7 +127,7 @@ final class Worker {
         loop.submit(() -> List.copyOf(connections).forEach(Connection::writeWaiting))
                 .awaitUninterruptibly();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        encoder.close();
+        responses.close();
         if (ring != null) {
             ring.close();
         }
@@ -123,27 +137,6 @@ final class Worker {
         // By the poll clock, so that a pause does not close connections whose requests are waiting.
         for (Connection connection : List.copyOf(connections)) {
             connection.closeIfIdle(clock.emptyAtNanos(), settings.idleTimeout());
-        }
-    }
-
-    /** Plain connections all read into one buffer. TLS may keep part of a record, so it needs fresh ones. */
-    private final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
-        private final ByteBuf shared = Unpooled.unreleasableBuffer(Unpooled.directBuffer(READ_BYTES, READ_BYTES));
-
-        @Override
-        @SuppressWarnings("deprecation") // Netty's own signature.
-        public Handle newHandle() {
-            return new MaxMessageHandle() {
-                @Override
-                public int guess() {
-                    return READ_BYTES;
-                }
-
-                @Override
-                public ByteBuf allocate(ByteBufAllocator allocator) {
-                    return settings.tls() == null ? shared.clear() : super.allocate(allocator);
-                }
-            };
         }
     }
 }

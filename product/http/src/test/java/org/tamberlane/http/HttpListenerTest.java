@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,7 @@ class HttpListenerTest {
     boolean kernelGuard;
 
     private final BlockingQueue<Consumer<Answer>> deferred = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
     private final Semaphore frozen = new Semaphore(0);
     private final Semaphore thaw = new Semaphore(0);
     private final List<RawClient> clients = new ArrayList<>();
@@ -73,6 +75,8 @@ class HttpListenerTest {
     private void handle(Request request, Responder responder) throws RefusedException {
         if (request.target().equals("/defer")) {
             deferred.add(responder.defer());
+        } else if (request.target().equals("/gone")) {
+            responder.send(GONE);
         } else if (request.target().equals("/freeze")) {
             frozen.release();
             thaw.acquireUninterruptibly();
@@ -80,9 +84,7 @@ class HttpListenerTest {
         } else if (!responder.postponeIfBehind()) {
             long allowed = TimeUnit.MILLISECONDS.toNanos(
                     Long.parseLong(request.target().substring("/echo/".length())));
-            if (!responder.sendBefore(responder.arrivalNanos() + allowed, request.body())) {
-                responder.send(Answer.NO_CONTENT);
-            }
+            responder.sendBefore(responder.arrivalNanos() + allowed, request.body(), outcomes::add);
         }
     }
 
@@ -204,6 +206,75 @@ class HttpListenerTest {
         }
         Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
         assertThat(idle.send(hurried).read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void tellsEachResponsesOutcomeOnceAndInOrder() throws Exception {
+        RawClient client = connect().send(echo("a") + post("/echo/0", "", "late") + echo("b"));
+        assertThat(client.read().body()).isEqualTo("a");
+        assertThat(client.read().status()).isEqualTo(204);
+        assertThat(client.read().body()).isEqualTo("b");
+        assertThat(List.of(outcomes.take(), outcomes.take(), outcomes.take())).containsExactly(true, false, true);
+        assertThat(outcomes).isEmpty();
+    }
+
+    @Test
+    void keepsApartTheRequestsOfClientsThatAreReadTogether() throws Exception {
+        for (int i = 0; i < 80; i++) {
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        }
+        List<RawClient> waiting = List.copyOf(clients);
+        connect().send(post("/freeze", "", ""));
+        frozen.acquire();
+        for (int i = 0; i < waiting.size(); i++) {
+            // Some are large, and every third ends in the middle of a second request.
+            waiting.get(i)
+                    .send(echo(bodyOf(i)) + (i % 3 == 0 ? echo("rest of " + i).substring(0, 20) : ""));
+        }
+        thaw.release();
+        for (int i = 0; i < waiting.size(); i++) {
+            assertThat(waiting.get(i).read().body()).isEqualTo(bodyOf(i));
+        }
+        for (int i = 0; i < waiting.size(); i += 3) {
+            String rest = echo("rest of " + i).substring(20);
+            assertThat(waiting.get(i).send(rest).read().body()).isEqualTo("rest of " + i);
+        }
+    }
+
+    private static String bodyOf(int client) {
+        return (client + ",").repeat(client % 10 == 0 ? 15_000 : 1 + client);
+    }
+
+    @Test
+    void cutsShortAResponseThatIsNotReadByItsDeadline() throws Exception {
+        int deadlineMillis = 10 * SHORT_DEADLINE_MILLIS;
+        RawClient client = connect().send(post("/echo/" + deadlineMillis, "", "x".repeat(MAX_BODY_BYTES)));
+        assertThat(outcomes.take()).isTrue();
+        while (listener.connections() > 0) {
+            Thread.sleep(10);
+        }
+        assertThat(client.bytesUntilClosed()).isLessThan(MAX_BODY_BYTES);
+    }
+
+    @Test
+    void answersEveryRequestOfAClientThatReadsLate() throws Exception {
+        int requests = 150_000; // Their answers overfill the socket's buffers.
+        RawClient client = connect();
+        var sent = new FutureTask<>(() -> client.send(post("/gone", "", "").repeat(requests)));
+        Thread.startVirtualThread(sent);
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        for (int i = 0; i < requests; i++) {
+            assertThat(client.read().status()).isEqualTo(410);
+        }
+        assertThat(sent.get().send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void aHandlersFailureClosesOnlyItsConnection() throws Exception {
+        RawClient other = connect();
+        assertThat(connect().send(post("/echo/NaN", "", "") + echo("lost")).isClosedByServer())
+                .isTrue();
+        assertThat(other.send(echo("a")).read().body()).isEqualTo("a");
     }
 
     @Test

@@ -32,8 +32,9 @@ public final class BidEndpoint {
             throws RefusedException {
         long startNanos = System.nanoTime();
         // Shedding at half the usual time leaves the other half for the rest of the queue.
-        if (responder.backlogNanos(startNanos)
-                > exchange.budgetNanos(exchange.auction().defaultTmaxMillis()) / 2) {
+        if (responder.isOverloaded(startNanos)
+                || responder.backlogNanos(startNanos)
+                        > exchange.budgetNanos(exchange.auction().defaultTmaxMillis()) / 2) {
             decline(Decline.OVERLOAD, responder, meters);
         } else if (read(request, meters)) {
             auction(responder, exchange, urls, meters);
@@ -70,7 +71,6 @@ public final class BidEndpoint {
     }
 
     private void bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
-        boolean maybeSent = false;
         try {
             int bids = auctioneer.bid(parts.catalog().index(), exchange.auction(), wallMillis);
             if (bids == 0) {
@@ -80,15 +80,17 @@ public final class BidEndpoint {
             }
             var json = ByteBuffer.wrap(
                     auctioneer.response().bytes(), 0, auctioneer.response().length());
-            maybeSent = true; // If the send throws, the bid may be out.
-            maybeSent = responder.sendBefore(reservations.sendByNanos(), json);
-            if (maybeSent) {
-                meters.countBids(bids);
-            } else {
-                decline(Decline.UNSENT, responder, meters);
-            }
+            Reservations.Held money = reservations.take();
+            responder.sendBefore(reservations.sendByNanos(), json, maybeSent -> {
+                reservations.settle(money, maybeSent);
+                if (maybeSent) {
+                    meters.countBids(bids);
+                } else {
+                    meters.countNoBid(Decline.UNSENT);
+                }
+            });
         } finally {
-            reservations.settle(maybeSent);
+            reservations.settle(reservations.take(), false); // Left only if the auction threw.
         }
     }
 

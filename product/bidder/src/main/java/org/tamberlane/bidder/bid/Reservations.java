@@ -1,7 +1,5 @@
 package org.tamberlane.bidder.bid;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Bid;
@@ -15,7 +13,7 @@ import org.tamberlane.escrow.wallet.Slice;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /**
- * The money behind one thread's response. Between {@link #open} and {@link #settle} it reserves for each bid, under one
+ * The money behind one thread's response. Between {@link #open} and {@link #take} it reserves for each bid, under one
  * permit a shard, and signs the bid's notice URLs.
  */
 final class Reservations implements Buyer<Listed> {
@@ -25,14 +23,20 @@ final class Reservations implements Buyer<Listed> {
         STOPPED
     }
 
-    /** A test bid's token says that it reserved nothing, and its money goes back once it is sent. */
-    private record Held(Slice slice, int slot, long nanos, org.tamberlane.escrow.message.Bid signed) {}
+    /** The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. */
+    record Held(
+            Slice slice,
+            int slot,
+            long nanos,
+            boolean test,
+            @Nullable Held earlier) {}
 
     private final BidderParts parts;
     private final int thread;
     private final @Nullable Permit[] permitByShard;
     private final long[] nextNumberByShard;
-    private final List<Held> held = new ArrayList<>();
+    private @Nullable Held held;
+    private org.tamberlane.escrow.message.@Nullable Bid latest;
     private @Nullable Exchange exchange;
     private @Nullable NoticeUrls urls;
     private long wallMillis;
@@ -71,18 +75,24 @@ final class Reservations implements Buyer<Listed> {
         return sendByNanos;
     }
 
+    /** Hands over what has been reserved, which must be given to {@link #settle}. */
+    @Nullable
+    Held take() {
+        Held taken = held;
+        held = null;
+        return taken;
+    }
+
     /** Counts the money as used if the response was sent, and otherwise gives it back. */
-    void settle(boolean sent) {
-        for (int i = 0; i < held.size(); i++) {
-            Held each = held.get(i);
-            if (sent && each.signed().reservedNanos() > 0) {
+    void settle(@Nullable Held money, boolean sent) {
+        for (Held each = money; each != null; each = each.earlier()) {
+            if (sent && !each.test()) {
                 each.slice().commit(each.nanos());
             } else {
                 each.slice().cancel(each.nanos());
                 parts.catalog().markFunded(each.slot());
             }
         }
-        held.clear();
     }
 
     @Override
@@ -109,7 +119,8 @@ final class Reservations implements Buyer<Listed> {
         if (permit.untilNanos() - sendByNanos < 0) {
             sendByNanos = permit.untilNanos();
         }
-        held.add(new Held(slice, campaign.slot(), bid.costNanos(), describe(bid, permit, slice)));
+        held = new Held(slice, campaign.slot(), bid.costNanos(), bid.test(), held);
+        latest = describe(bid, permit, slice);
         return true;
     }
 
@@ -135,18 +146,18 @@ final class Reservations implements Buyer<Listed> {
 
     @Override
     public void writeBidId(Bid<Listed> bid, JsonOutput out) {
-        out.raw(held.get(bid.position()).signed().id());
+        out.raw(Objects.requireNonNull(latest).id());
     }
 
     @Override
     public void writeWinUrl(Bid<Listed> bid, JsonOutput out) {
         String macro = Objects.requireNonNull(exchange).auction().price().macro();
-        Objects.requireNonNull(urls).writeWin(held.get(bid.position()).signed(), macro, out);
+        Objects.requireNonNull(urls).writeWin(Objects.requireNonNull(latest), macro, out);
     }
 
     @Override
     public void writeLossUrl(Bid<Listed> bid, JsonOutput out) {
-        Objects.requireNonNull(urls).writeLoss(held.get(bid.position()).signed(), out);
+        Objects.requireNonNull(urls).writeLoss(Objects.requireNonNull(latest), out);
     }
 
     @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -136,6 +135,8 @@ class RouterTest {
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
         queued.backlogNanos = 34 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
+        queued.overloaded = true;
+        assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
     }
 
     @Test
@@ -189,6 +190,7 @@ class RouterTest {
     private static final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
         long backlogNanos;
+        boolean overloaded;
         boolean takesBids = true;
         long deadlineNanos;
         int status;
@@ -210,18 +212,21 @@ class RouterTest {
         }
 
         @Override
-        public void send(Answer answer) {
-            var bytes = answer.encode(UnpooledByteBufAllocator.DEFAULT, false);
-            status = Integer.parseInt(bytes.toString(9, 3, UTF_8));
-            bytes.release();
+        public boolean isOverloaded(long nowNanos) {
+            return overloaded;
         }
 
         @Override
-        public boolean sendBefore(long deadline, ByteBuffer json) {
+        public void send(Answer answer) {
+            status = Integer.parseInt(new String(answer.bytes(false), 9, 3, UTF_8));
+        }
+
+        @Override
+        public void sendBefore(long deadline, ByteBuffer json, Outcome outcome) {
             deadlineNanos = deadline;
-            status = 200;
+            status = takesBids ? 200 : 204;
             body = UTF_8.decode(json).toString();
-            return takesBids;
+            outcome.accept(takesBids);
         }
 
         @Override

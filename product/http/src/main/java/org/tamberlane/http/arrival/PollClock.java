@@ -2,6 +2,7 @@ package org.tamberlane.http.arrival;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,6 +12,9 @@ import java.util.function.LongSupplier;
  * point makes the answer older, never newer. The loop must be woken regularly, or the answer ages while it sleeps.
  */
 public final class PollClock implements SelectStrategy {
+    private static final int QUEUE_REQUESTS = 64;
+    private static final long LONG_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
     private final LongSupplier nanoClock;
     private long lastPollNanos;
     private long emptyAtNanos;
@@ -42,8 +46,15 @@ public final class PollClock implements SelectStrategy {
         requestsThisTurn++;
     }
 
-    /** The requests of this turn and the one before: a measure of the queue. */
-    public int recentRequests() {
-        return requestsThisTurn + requestsLastTurn;
+    /** Whether this turn and the one before had so many requests that a wait was a queue, and not only a pause. */
+    public boolean hasQueue() {
+        return requestsThisTurn + requestsLastTurn >= QUEUE_REQUESTS;
+    }
+
+    /** Whether this turn has run long, and so did the one before. One long turn is only a burst. */
+    public boolean isOverloaded(long nowNanos) {
+        return nowNanos - lastPollNanos > LONG_TURN_NANOS
+                && lastPollNanos - emptyAtNanos > LONG_TURN_NANOS
+                && hasQueue();
     }
 }

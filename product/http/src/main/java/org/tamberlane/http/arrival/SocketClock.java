@@ -23,6 +23,11 @@ public final class SocketClock {
         return emptyAtNanos;
     }
 
+    /** Says whether the polls include this socket from now on. */
+    public void setWatched(boolean watched, long nowNanos) {
+        distrustPollsUntil(nowNanos + (watched ? 0 : Long.MAX_VALUE / 2));
+    }
+
     /** Says that old bytes may remain in the socket: only a poll that starts after {@code nanos} can rule that out. */
     public void distrustPollsUntil(long nanos) {
         earliestArrivalNanos();

@@ -2,8 +2,6 @@ package org.tamberlane.http.framing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.regex.Pattern;
 
 /** A response without a body, encoded once. */
@@ -40,10 +38,9 @@ public final class Answer {
         return new Answer(405, "Method Not Allowed", "Content-Length: 0\r\nAllow: " + allowed + "\r\n");
     }
 
-    /** The response's bytes; {@code last} announces that the connection closes after it. */
-    public ByteBuf encode(ByteBufAllocator allocator, boolean last) {
-        byte[] bytes = last ? closing : keepingAlive;
-        return allocator.directBuffer(bytes.length).writeBytes(bytes);
+    /** The response's bytes, which must not be changed; {@code last} announces that the connection closes after it. */
+    public byte[] bytes(boolean last) {
+        return last ? closing : keepingAlive;
     }
 
     private static String phrase(int status) {
