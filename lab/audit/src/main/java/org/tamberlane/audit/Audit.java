@@ -42,12 +42,17 @@ public record Audit(Duration winWindow, Duration lease) {
      */
     public Report judge(List<Path> records, Ledger ledger) throws IOException {
         if (records.size() > 1 || !Files.isDirectory(records.getFirst())) {
-            return Judge.judge(summarise(records, Detail.FINE), ledger, () -> Delivery.UNMEASURED);
+            return judgePromises(records, ledger);
         }
         RecordFolder record = RecordFolder.open(records.getFirst());
         CompletableFuture<Delivery> delivery =
                 CompletableFuture.supplyAsync(() -> measure(record), Thread::startVirtualThread);
         return Judge.judge(record.summarise(winWindow.toNanos(), lease.toNanos(), Detail.FINE), ledger, delivery::join);
+    }
+
+    /** Leaves out delivery, which takes one thread through every request and so most of a large audit's time. */
+    public Report judgePromises(List<Path> records, Ledger ledger) throws IOException {
+        return Judge.judge(summarise(records, Detail.FINE), ledger, () -> Delivery.UNMEASURED);
     }
 
     public Summary summarise(List<Path> records, Detail detail) throws IOException {

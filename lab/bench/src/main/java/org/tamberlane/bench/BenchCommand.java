@@ -5,8 +5,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.util.concurrent.Callable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.check.Report;
 import org.tamberlane.bench.rig.Console;
@@ -15,14 +18,13 @@ import org.tamberlane.bench.scenario.Bench;
 import org.tamberlane.bench.scenario.BenchOptions;
 import org.tamberlane.bench.scenario.Findings;
 import org.tamberlane.bench.scenario.Scenario;
-import org.tamberlane.command.Subcommand;
+import org.tamberlane.exchange.Json;
+import org.tamberlane.exchange.workload.Campaign;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code tamberlane bench}. */
 @Command(
@@ -30,34 +32,34 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description =
                 "Runs the main job on a cluster of its own, audits it, and ends with the on-time answers per CPU-second of all server processes. Exits 0 only if the audit passes.")
-public final class BenchCommand implements Subcommand, Callable<Integer> {
+public final class BenchCommand extends ConsoleCommand {
     @Mixin
     private BenchOptions options;
 
     @Option(
             names = "--out",
             paramLabel = "DIR",
-            description = "Saves each run's figures for each second there, as CSV.")
+            description = "Saves each run's figures for each second there, as CSV, and the report's as figures.json.")
     private @Nullable Path out;
 
     @Option(names = "--keep", description = "Keeps the cluster's folder, with its logs and the record.")
     private boolean keep;
 
-    @Spec
-    private CommandSpec command;
-
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        var console = new Console(command.commandLine().getOut());
-        Scenario scenario = options.scenario();
-        WorkloadSpec spec = scenario.adapt(options.workload());
+    boolean run(Console console) throws IOException, InterruptedException {
+        Map<String, Scenario> scenarios = options.scenarios();
+        WorkloadSpec spec = scenarios.values().iterator().next().adapt(options.workload());
         if (out != null) {
             Files.createDirectories(out);
         }
+        CompletableFuture<List<Campaign>> campaigns = CompletableFuture.supplyAsync(new Workload(spec)::campaigns);
         Rig rig = Rig.up("bench", options.cluster(), console);
-        Duration importing = rig.load(new Workload(spec).campaigns());
-        Findings findings = scenario.run(new Bench(rig, spec, options, console, importing));
-        Report report = rig.audit();
+        var bench = new Bench(rig, options, console, rig.load(campaigns.join()));
+        var findings = new LinkedHashMap<String, Findings>();
+        for (Map.Entry<String, Scenario> scenario : scenarios.entrySet()) {
+            findings.put(scenario.getKey(), bench.run(scenario.getValue()));
+        }
+        Report report = rig.audit(scenarios.values().stream().anyMatch(Scenario::reportsDelivery));
         if (out != null) {
             copySeries(rig.record(), out);
         }
@@ -68,17 +70,33 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         } else {
             rig.discard();
         }
+        print(report, findings, console);
+        if (out != null && report.passed()) {
+            Json.MAPPER
+                    .writerWithDefaultPrettyPrinter()
+                    .writeValue(out.resolve("figures.json").toFile(), console.kept());
+        }
+        return report.passed();
+    }
+
+    private static void print(Report report, SequencedMap<String, Findings> findings, Console console) {
         console.gap();
         report.print(console.out());
+        findings.forEach((name, found) -> {
+            console.gap();
+            if (findings.size() > 1) {
+                console.figure("Scenario", "%s", name);
+            }
+            console.section(name);
+            found.details().accept(report);
+        });
         console.gap();
-        findings.details().accept(report);
-        console.gap();
+        long figure = Math.round(findings.lastEntry().getValue().answersPerCpuSecond());
         console.out()
                 .println(
-                        !report.passed()
-                                ? "The audit failed, so there is no figure."
-                                : Math.round(findings.answersPerCpuSecond()) + " answers per CPU-second");
-        return report.passed() ? 0 : 1;
+                        report.passed()
+                                ? figure + " answers per CPU-second"
+                                : "The audit failed, so there is no figure.");
     }
 
     private static void copySeries(Path record, Path out) throws IOException {

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.Callable;
 import org.tamberlane.audit.check.Report;
 import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.audit.witness.Witness;
@@ -18,7 +17,6 @@ import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
 import org.tamberlane.bench.rig.Trial;
 import org.tamberlane.cluster.ClusterSpec;
-import org.tamberlane.command.Subcommand;
 import org.tamberlane.exchange.play.Exchange;
 import org.tamberlane.exchange.play.Phase;
 import org.tamberlane.exchange.play.Plan;
@@ -29,16 +27,14 @@ import org.tamberlane.exchange.workload.CampaignClass;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code tamberlane demo}. */
 @Command(
         name = "demo",
         description =
                 "Starts four regions on this machine, plays the exchanges, kills a bidder, cuts a budget and prints the audit. Exits 0 only if the audit passes.")
-public final class DemoCommand implements Subcommand, Callable<Integer> {
+public final class DemoCommand extends ConsoleCommand {
     private static final Duration WIN_WINDOW = Duration.ofSeconds(5);
     private static final Duration MONEY_RETURN_LIMIT = Duration.ofSeconds(60);
     private static final long DOLLAR_NANOS = 1_000_000_000;
@@ -71,12 +67,8 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--keep", description = "Leaves the cluster running, to be explored.")
     private boolean keep;
 
-    @Spec
-    private CommandSpec command;
-
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        var console = new Console(command.commandLine().getOut());
+    boolean run(Console console) throws IOException, InterruptedException {
         var load = Phase.of(Math.min(150 * Runtime.getRuntime().availableProcessors(), 4_000), duration);
         WorkloadSpec spec = WorkloadSpec.standard(1).with("max_notice_delay_seconds", WIN_WINDOW.toSeconds() - 1);
         Rig rig = Rig.up("demo", ClusterSpec.builder().winWindow(WIN_WINDOW).build(), console);
@@ -96,7 +88,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
             trial = rig.play(plan, exchange -> disturb(rig, exchange, witness, console));
             awaitMoney(witness, console);
         }
-        Report report = rig.audit();
+        Report report = rig.audit(true);
         print(trial.series().total(), report, console);
         if (keep) {
             rig.keep();
@@ -108,7 +100,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         } else if (report.passed()) {
             rig.discard();
         }
-        return !report.passed() || trial.series().total().get(BIDS) == 0 ? 1 : 0;
+        return report.passed() && trial.series().total().get(BIDS) > 0;
     }
 
     private void disturb(Rig rig, Exchange exchange, Witness witness, Console console)

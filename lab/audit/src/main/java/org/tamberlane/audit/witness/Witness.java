@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +89,9 @@ public final class Witness implements AutoCloseable {
     @Override
     public void close() throws IOException {
         pollersByCampaign.values().forEach(Thread::interrupt);
-        Events.of(new ArrayList<>(events)).write(record);
+        var all = new LinkedHashSet<>(Events.read(record).all());
+        all.addAll(new ArrayList<>(events));
+        Events.of(List.copyOf(all)).write(record);
     }
 
     private void edit(String campaign, String patch, @Nullable Long budget, @Nullable Boolean active)

@@ -1,12 +1,16 @@
 package org.tamberlane.bench.rig;
 
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** Prints a run's progress and its report. */
 public final class Console {
     private final PrintWriter out;
     private final long startNanos = System.nanoTime();
+    private final Map<String, Double> kept = new LinkedHashMap<>();
+    private String section = "";
 
     public Console(PrintWriter out) {
         this.out = out;
@@ -28,6 +32,22 @@ public final class Console {
     /** A figure beside the condition that it is meant to meet. */
     public void check(String label, boolean met, String format, Object... values) {
         line(String.format("%-26s %-14s ", label, met ? "met" : "MISSED"), format, values);
+    }
+
+    /** Keeps a figure for {@code figures.json}, and prints nothing. */
+    public void keep(String name, double value) {
+        if (Double.isFinite(value)) {
+            kept.put(section + "." + name, value);
+        }
+    }
+
+    /** Starts the names of the figures that are kept from here on. */
+    public void section(String name) {
+        section = name;
+    }
+
+    public Map<String, Double> kept() {
+        return kept;
     }
 
     public void gap() {

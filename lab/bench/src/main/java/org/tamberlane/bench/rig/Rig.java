@@ -94,9 +94,12 @@ public final class Rig {
         return Trial.run(plan, this::servers, script);
     }
 
-    public Report audit() throws IOException {
+    public Report audit(boolean withDelivery) throws IOException {
         console.step("Auditing");
-        return Audit.run(cluster.file(), record());
+        ClusterFile file = cluster.file();
+        return withDelivery
+                ? Audit.run(file, record())
+                : Audit.of(file).judgePromises(List.of(record()), Audit.adminApi(file));
     }
 
     /** Leaves the cluster running after this process. */

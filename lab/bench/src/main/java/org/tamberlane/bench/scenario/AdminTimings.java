@@ -6,7 +6,6 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Trial;
-import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 
 /** Times the import and the export of all campaigns, and the export of the wins of a run in which every bid wins. */
@@ -21,16 +20,15 @@ final class AdminTimings implements Scenario {
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
         Console console = bench.console();
-        int end = Bench.WARM_UP_SECONDS + bench.options().seconds();
         console.step("Playing the exchanges, to have wins to export");
-        Plan plan = bench.plan(
+        Bench.Course course = bench.warmedUp(
                 bench.targets(),
-                Bench.warmedUp(
-                        Bench.phase(bench.options().rate() / 2, bench.options().seconds())));
-        Trial trial = bench.rig().play(plan, Trial.Script.NONE);
+                Bench.phase(bench.options().rate() / 2, bench.options().seconds()));
+        int end = course.from() + bench.options().seconds();
+        Trial trial = bench.play(bench.plan(bench.targets(), course.phases()));
         Download campaigns = download(bench, "/v1/campaigns");
         Download wins = download(bench, "/v1/wins");
-        return Findings.of(trial, Bench.WARM_UP_SECONDS, end, _ -> {
+        return Findings.of(trial, course.from(), end, _ -> {
             double importSeconds = bench.importing().toMillis() / 1000.0;
             double winRate = wins.rows() / wins.seconds();
             console.check(
@@ -46,6 +44,9 @@ final class AdminTimings implements Scenario {
                     "%,d rows at %,.0f a second (at least 500,000)",
                     wins.rows(),
                     winRate);
+            console.keep("import_s", importSeconds);
+            console.keep("export_s", campaigns.seconds());
+            console.keep("win_rows_per_s", winRate);
         });
     }
 

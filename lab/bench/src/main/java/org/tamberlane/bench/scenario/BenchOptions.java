@@ -3,8 +3,10 @@ package org.tamberlane.bench.scenario;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.cli.WorkloadOptions;
@@ -20,11 +22,14 @@ public final class BenchOptions {
 
     static {
         SCENARIOS.put("steady", new Steady());
+        SCENARIOS.put("peak", new Peak());
+        SCENARIOS.put("throughput", new Throughput());
         SCENARIOS.put("capacity", new LatencyCurve());
         SCENARIOS.put("latency", new Latency());
         SCENARIOS.put("step", new LoadStep());
         SCENARIOS.put("overload", new Overload());
-        SCENARIOS.put("leader-kill", new LeaderKill());
+        SCENARIOS.put("leader-kill", new LeaderLoss(Fault.Kind.KILL));
+        SCENARIOS.put("leader-freeze", new LeaderLoss(Fault.Kind.FREEZE));
         SCENARIOS.put("wins", new WinStorm());
         SCENARIOS.put("fresh-bidder", new FreshBidder());
         SCENARIOS.put("admin", new AdminTimings());
@@ -33,9 +38,11 @@ public final class BenchOptions {
     @Option(
             names = "--scenario",
             paramLabel = "NAME",
+            split = ",",
+            defaultValue = "steady",
             completionCandidates = Names.class,
-            description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}")
-    private String scenario = "steady";
+            description = "${COMPLETION-CANDIDATES}. Several run in turn on one cluster. Default: ${DEFAULT-VALUE}")
+    private List<String> scenarioNames;
 
     @Mixin
     private WorkloadOptions workload;
@@ -101,18 +108,30 @@ public final class BenchOptions {
     }
 
     /** Checks the options too, so that a mistake shows before a cluster is started. */
-    public Scenario scenario() {
+    public Map<String, Scenario> scenarios() {
         if (duration.toSeconds() < 1
                 || connections < 1
                 || !(rate() >= 1 && share > 0 && (capacity == null || capacity >= 1))) {
             throw new UserError(
                     "--duration must be at least 1s, and --rate, --capacity, --share and --connections above 0");
         }
-        Scenario named = SCENARIOS.get(scenario);
-        if (named == null) {
-            throw new UserError("there is no scenario named " + scenario + "; there are " + SCENARIOS.keySet());
+        var chosen = new LinkedHashMap<String, Scenario>();
+        for (String name : scenarioNames) {
+            Scenario named = SCENARIOS.get(name);
+            if (named == null) {
+                throw new UserError("there is no scenario named " + name + "; there are " + SCENARIOS.keySet());
+            }
+            chosen.put(name, named);
         }
-        return named;
+        if (chosen.values().stream()
+                        .map(each -> each.adapt(workload()).bidOnEverything())
+                        .distinct()
+                        .count()
+                != 1) {
+            throw new UserError(
+                    "scenarios in a row share their campaigns, so wins needs --bid-on-everything beside others");
+        }
+        return chosen;
     }
 
     public WorkloadSpec workload() {

@@ -22,11 +22,24 @@ final class Figures {
                         "%,.0f requests a second, on one bidder with %d threads",
                         capacity,
                         bench.options().cluster().bidderThreads());
+        bench.console().keep("capacity", capacity);
+    }
+
+    static void keepLatency(String prefix, Tally tally, Console console) {
+        console.keep(prefix + "p50", tally.answerMillis(50));
+        console.keep(prefix + "p99", tally.answerMillis(99));
+        console.keep(prefix + "p999", tally.answerMillis(99.9));
+        console.keep(prefix + "late", tally.missedShare());
     }
 
     static void printLoad(Trial trial, int from, int to, Console console) {
         Tally tally = trial.series().between(from, to);
         int seconds = to - from;
+        keepLatency("", tally, console);
+        console.keep("rate", tally.get(REQUESTS) / (double) seconds);
+        console.keep("bidder_mb", (double) trial.meter().peakMegabytes("bidder", from, to));
+        Trial.ROLES.forEach(role ->
+                console.keep(role + "_cores", trial.meter().cpuSeconds(role::equals, from, to) / seconds));
         console.figure(
                 "Each second",
                 "%,d requests, %,d bids, %,d wins, %,d loss notices",

@@ -21,7 +21,9 @@ final class FreshBidder implements Scenario {
         double rate = bench.options().rate() / 4;
         int seconds = bench.options().seconds();
         console.step("Warming up the generator and the cluster");
-        bench.rig().play(bench.plan(bench.oneBidder(), Bench.warmedUp(Bench.phase(rate, 1))), Trial.Script.NONE);
+        bench.play(bench.briefPlan(
+                bench.oneBidder(),
+                bench.warmedUp(bench.oneBidder(), Bench.phase(rate, 1)).phases()));
         String name = bench.oneBidder().getFirst().bidder().name();
         console.step("Starting %s anew, and then playing %,.0f requests a second", name, rate);
         cluster.stop(name);
@@ -31,8 +33,7 @@ final class FreshBidder implements Scenario {
         double readySeconds = (System.nanoTime() - startNanos) / 1e9;
         long pid = cluster.file().node(name).pid();
         long readyMegabytes = Meter.residentBytes(pid) / 1_000_000;
-        Trial trial =
-                bench.rig().play(bench.plan(bench.oneBidder(), List.of(Bench.phase(rate, seconds))), Trial.Script.NONE);
+        Trial trial = bench.play(bench.plan(bench.oneBidder(), List.of(Bench.phase(rate, seconds))));
         long loadedMegabytes = Meter.residentBytes(pid) / 1_000_000;
         return Findings.of(trial, 0, seconds, _ -> {
             Tally first = trial.series().between(0, 1);
@@ -50,6 +51,10 @@ final class FreshBidder implements Scenario {
                     "%d MB when ready, %d MB after the load (under 512)",
                     readyMegabytes,
                     loadedMegabytes);
+            console.keep("ready_s", readySeconds);
+            console.keep("ready_mb", (double) readyMegabytes);
+            console.keep("loaded_mb", (double) loadedMegabytes);
+            console.keep("first_p99", first.answerMillis(99));
         });
     }
 }

@@ -13,7 +13,7 @@ final class Latency implements Scenario {
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
-        double capacity = Capacity.of(bench);
+        double capacity = bench.capacity();
         double rate = capacity * bench.options().share;
         int seconds = bench.options().seconds();
         // Every bidder must index each campaign again, yet no bid changes.

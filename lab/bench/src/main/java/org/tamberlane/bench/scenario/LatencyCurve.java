@@ -15,18 +15,19 @@ final class LatencyCurve implements Scenario {
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
-        double capacity = Capacity.of(bench);
+        double capacity = bench.capacity();
         bench.console().step("Climbing to %,.0f requests a second", capacity);
         List<Phase> phases = PERCENTS.stream()
                 .map(percent -> Bench.phase(capacity * percent / 100, STEP_SECONDS))
                 .toList();
-        Trial trial = bench.rig().play(bench.plan(bench.oneBidder(), phases), Trial.Script.NONE);
+        Trial trial = bench.play(bench.briefPlan(bench.oneBidder(), phases));
         int end = PERCENTS.size() * STEP_SECONDS;
         return Findings.of(trial, end - STEP_SECONDS, end, _ -> {
             Figures.printCapacity(capacity, bench);
             for (int step = 0; step < PERCENTS.size(); step++) {
                 int from = step * STEP_SECONDS;
                 Tally tally = trial.series().between(from, from + STEP_SECONDS);
+                Figures.keepLatency(PERCENTS.get(step) + ".", tally, bench.console());
                 bench.console()
                         .figure(
                                 "At " + PERCENTS.get(step) + "%",

@@ -28,14 +28,14 @@ final class Overload implements Scenario {
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
-        double capacity = Capacity.of(bench);
+        double capacity = bench.capacity();
         List<Phase> phases = Stream.of(1.0, 1.3, 0.6, 3.0, 0.6)
                 .map(share -> Bench.phase(share * capacity, SECONDS))
                 .toList();
         bench.console().step("Playing 100%%, 130%%, 60%%, 300%% and 60%% of %,.0f requests a second", capacity);
         Plan plan = bench.plan(bench.oneBidder(), phases)
                 .connections(Math.max(LEAST_CONNECTIONS, bench.options().connections));
-        Trial trial = bench.rig().play(plan, Trial.Script.NONE);
+        Trial trial = bench.play(plan);
         return Findings.of(trial, 0, SECONDS, _ -> {
             Figures.printCapacity(capacity, bench);
             print130(trial, bench.console());
@@ -51,6 +51,8 @@ final class Overload implements Scenario {
                 "Late at 130%",
                 tally.missedShare() < 0.01, "%.2f%% (under 1%%); %s", 100 * tally.missedShare(), tally.latencies());
         console.check("Bids at 130%", ofPeak >= 0.5, "%.0f%% of the rate at capacity (at least half)", 100 * ofPeak);
+        Figures.keepLatency("130.", tally, console);
+        console.keep("130.bids_of_peak", ofPeak);
     }
 
     private static void print300(Trial trial, Console console) {
@@ -84,5 +86,12 @@ final class Overload implements Scenario {
                 after.answerMillis(99),
                 100 * bidShare,
                 100 * usualBidShare);
+        console.keep("300.late", tally.missedShare());
+        console.keep("300.not_sent", tally.share(NOT_SENT, REQUESTS));
+        console.keep("300.bid_rate", tally.get(BIDS) / (double) SECONDS);
+        console.keep("300.bidder_mb", (double) trial.meter().peakMegabytes("bidder", AT_300, AFTER));
+        console.keep("300.win_failures", (double) tally.get(WIN_FAILURES));
+        console.keep("after.p99", after.answerMillis(99));
+        console.keep("after.bids_of_usual", bidShare / usualBidShare);
     }
 }

@@ -9,5 +9,9 @@ public interface Scenario {
         return workload;
     }
 
+    default boolean reportsDelivery() {
+        return false;
+    }
+
     Findings run(Bench bench) throws IOException, InterruptedException;
 }

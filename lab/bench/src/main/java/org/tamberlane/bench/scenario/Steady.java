@@ -1,6 +1,5 @@
 package org.tamberlane.bench.scenario;
 
-import static org.tamberlane.bench.scenario.Bench.WARM_UP_SECONDS;
 import static org.tamberlane.bench.scenario.Bench.phase;
 import static org.tamberlane.exchange.summary.Tally.Count.BIDS;
 import static org.tamberlane.exchange.summary.Tally.Count.REQUESTS;
@@ -9,6 +8,8 @@ import static org.tamberlane.exchange.summary.Tally.Count.WINS;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
+import org.tamberlane.audit.check.Report;
 import org.tamberlane.audit.reference.Delivery;
 import org.tamberlane.bench.floor.Floor;
 import org.tamberlane.bench.rig.Console;
@@ -21,23 +22,64 @@ final class Steady implements Scenario {
     private static final int FLOOR_WARM_UP_SECONDS = 7;
     private static final int FLOOR_SECONDS = 8;
 
+    /** The cluster's run, measured between two of its seconds, and the floor's. */
+    record Runs(Trial trial, int from, int to, Trial floor) {
+        static Runs play(Bench bench) throws IOException, InterruptedException {
+            double rate = bench.rate();
+            int seconds = bench.options().seconds();
+            Bench.Course course = bench.warmedUp(bench.targets(), phase(rate, seconds));
+            bench.console()
+                    .step(
+                            "Playing %,.0f requests a second with seed %d: %d s to warm up, %d s measured",
+                            rate, bench.workload().seed(), course.from(), seconds);
+            Trial trial = bench.play(bench.plan(bench.targets(), course.phases()));
+            bench.console().step("Measuring the floor");
+            return new Runs(trial, course.from(), course.from() + seconds, playFloor(bench, rate));
+        }
+
+        Findings findings(Consumer<Report> details) {
+            return Findings.of(trial, from, to, details);
+        }
+
+        void printSpeed(Console console) {
+            Figures.printLoad(trial, from, to, console);
+            int floorEnd = FLOOR_WARM_UP_SECONDS + FLOOR_SECONDS;
+            double least = floor.answersPerCpuSecond(_ -> true, FLOOR_WARM_UP_SECONDS, floorEnd);
+            double bidders = trial.answersPerCpuSecond("bidder"::equals, from, to);
+            double all = trial.answersPerCpuSecond(_ -> true, from, to);
+            double generator =
+                    trial.series().total().sent() * 1e9 / trial.generatorCpu().toNanos();
+            console.figure("Generator", "%,.0f requests per CPU-second, not counted", generator);
+            console.figure(
+                    "Floor",
+                    "%,.0f answers/CPU-s; %s",
+                    least,
+                    floor.series().between(FLOOR_WARM_UP_SECONDS, floorEnd).latencies());
+            console.figure("Bidders alone", "%,.0f answers/CPU-s, %.0f%% of the floor", bidders, 100 * bidders / least);
+            console.figure("All server processes", "%,.0f answers/CPU-s, %.0f%% of the floor", all, 100 * all / least);
+
+            console.keep("floor", least);
+            console.keep("bidders", bidders);
+            console.keep("all", all);
+            console.keep("bidders_of_floor", bidders / least);
+            console.keep("all_of_floor", all / least);
+            console.keep("generator", generator);
+        }
+    }
+
+    @Override
+    public boolean reportsDelivery() {
+        return true;
+    }
+
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
-        double rate = bench.options().rate();
-        int seconds = bench.options().seconds();
-        int end = WARM_UP_SECONDS + seconds;
         Console console = bench.console();
-        console.step(
-                "Playing %,.0f requests a second with seed %d: %d s to warm up, %d s measured",
-                rate, bench.workload().seed(), WARM_UP_SECONDS, seconds);
-        Trial trial =
-                bench.rig().play(bench.plan(bench.targets(), Bench.warmedUp(phase(rate, seconds))), Trial.Script.NONE);
-        console.step("Measuring the floor");
-        Trial floor = floor(bench, rate);
-        return Findings.of(trial, WARM_UP_SECONDS, end, report -> {
-            printShape(trial, end, report.delivery(), console);
+        Runs runs = Runs.play(bench);
+        return runs.findings(report -> {
+            printShape(runs.trial().series().between(runs.from(), runs.to()), report.delivery(), console);
             console.gap();
-            printSpeed(trial, floor, end, console);
+            runs.printSpeed(console);
             console.figure(
                     "Delivered",
                     "%.1f%% of what a central counter would have spent",
@@ -46,7 +88,7 @@ final class Steady implements Scenario {
         });
     }
 
-    private static Trial floor(Bench bench, double rate) throws IOException, InterruptedException {
+    private static Trial playFloor(Bench bench, double rate) throws IOException, InterruptedException {
         try (var floor = new Floor(bench.targets(), bench.options().cluster().bidderThreads())) {
             var phases = List.of(phase(rate / 4, 2), phase(rate, FLOOR_WARM_UP_SECONDS - 2 + FLOOR_SECONDS));
             Plan plan = new Plan(
@@ -59,8 +101,7 @@ final class Steady implements Scenario {
     }
 
     /** Shares of requests and bids are those of the measured time; campaigns are counted over the whole run. */
-    private static void printShape(Trial trial, int end, Delivery delivery, Console console) {
-        Tally measured = trial.series().between(WARM_UP_SECONDS, end);
+    private static void printShape(Tally measured, Delivery delivery, Console console) {
         double bidOn = measured.share(REQUESTS_BID_ON, REQUESTS);
         double won = measured.share(WINS, BIDS);
         double largest = delivery.mostBids() / (double) delivery.total().bids();
@@ -75,24 +116,5 @@ final class Steady implements Scenario {
                 delivery.campaignsThatBid());
         console.check(
                 "Limited by their budget", limited >= 0.25, "%.1f%% of those (at least a quarter)", 100 * limited);
-    }
-
-    private static void printSpeed(Trial trial, Trial floor, int end, Console console) {
-        Figures.printLoad(trial, WARM_UP_SECONDS, end, console);
-        int floorEnd = FLOOR_WARM_UP_SECONDS + FLOOR_SECONDS;
-        double least = floor.answersPerCpuSecond(_ -> true, FLOOR_WARM_UP_SECONDS, floorEnd);
-        double bidders = trial.answersPerCpuSecond("bidder"::equals, WARM_UP_SECONDS, end);
-        double all = trial.answersPerCpuSecond(_ -> true, WARM_UP_SECONDS, end);
-        console.figure(
-                "Generator",
-                "%,.0f requests per CPU-second, not counted",
-                trial.series().total().sent() * 1e9 / trial.generatorCpu().toNanos());
-        console.figure(
-                "Floor",
-                "%,.0f answers/CPU-s; %s",
-                least,
-                floor.series().between(FLOOR_WARM_UP_SECONDS, floorEnd).latencies());
-        console.figure("Bidders alone", "%,.0f answers/CPU-s, %.0f%% of the floor", bidders, 100 * bidders / least);
-        console.figure("All server processes", "%,.0f answers/CPU-s, %.0f%% of the floor", all, 100 * all / least);
     }
 }

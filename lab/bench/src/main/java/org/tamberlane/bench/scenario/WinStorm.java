@@ -32,27 +32,35 @@ final class WinStorm implements Scenario {
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
         double rate = bench.options().rateOr(WINS_PER_SECOND);
-        int from = Bench.WARM_UP_SECONDS;
-        int stormStart = from + bench.options().seconds();
-        int end = stormStart + STORM_SECONDS;
-        var phases = Bench.warmedUp(
+        Bench.Course course = bench.warmedUp(
+                bench.targets(),
                 phase(rate, bench.options().seconds()),
                 phase(rate, STORM_SECONDS).withReplays(rate));
+        int from = course.from();
+        int stormStart = from + bench.options().seconds();
+        int end = stormStart + STORM_SECONDS;
         bench.console().step("Playing %,.0f winning requests a second, and then a replay storm", rate);
-        Plan plan = bench.plan(bench.targets(), phases).noticeConnections(NOTICE_CONNECTIONS, NOTICE_PIPELINE);
-        Trial trial = bench.rig().play(plan, Trial.Script.NONE);
+        Plan plan = bench.plan(bench.targets(), course.phases()).noticeConnections(NOTICE_CONNECTIONS, NOTICE_PIPELINE);
+        Trial trial = bench.play(plan);
         double[] gaps = BidGaps.longestSeconds(
                 bench.rig().record(), trial.part(), bench.options().cluster().shards(), from, end);
         double gap = Arrays.stream(gaps).max().orElseThrow();
         return Findings.of(trial, from, stormStart, _ -> {
             Figures.printLoad(trial, from, stormStart, bench.console());
-            print("Wins", trial.series().between(from, stormStart), stormStart - from, rate, bench.console());
-            print("Wins in the storm", trial.series().between(stormStart, end), STORM_SECONDS, rate, bench.console());
+            print("Wins", "", trial.series().between(from, stormStart), stormStart - from, rate, bench.console());
+            print(
+                    "Wins in the storm",
+                    "storm.",
+                    trial.series().between(stormStart, end),
+                    STORM_SECONDS,
+                    rate,
+                    bench.console());
             bench.console().check("Permits unharmed", gap < 0.1, "no bidder went more than %.3f s without a bid", gap);
+            bench.console().keep("gap_s", gap);
         });
     }
 
-    private static void print(String label, Tally tally, int seconds, double rate, Console console) {
+    private static void print(String label, String prefix, Tally tally, int seconds, double rate, Console console) {
         long wins = tally.get(WINS_ACKNOWLEDGED) / seconds;
         console.check(
                 label,
@@ -63,5 +71,9 @@ final class WinStorm implements Scenario {
                 tally.winMillis(99),
                 THREE_ROUND_TRIPS_MILLIS,
                 tally.get(WIN_FAILURES));
+        console.keep(prefix + "win_rate", (double) wins);
+        console.keep(prefix + "repeat_rate", tally.get(REPEATS_ACKNOWLEDGED) / (double) seconds);
+        console.keep(prefix + "win_p99", tally.winMillis(99));
+        console.keep(prefix + "win_failures", (double) tally.get(WIN_FAILURES));
     }
 }

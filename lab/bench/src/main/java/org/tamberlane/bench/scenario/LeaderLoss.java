@@ -2,39 +2,48 @@ package org.tamberlane.bench.scenario;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.audit.witness.Witness;
 import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.bench.rig.Rig;
 import org.tamberlane.bench.rig.Trial;
+import org.tamberlane.cluster.LocalCluster;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
 
-/** Kills a ledger leader under the steady load, and times the gap in each shard's bids. */
-final class LeaderKill implements Scenario {
+/**
+ * Takes a ledger leader away under the steady load, times the gap in each shard's bids, and brings it back afterwards.
+ * A killed leader's connections are reset. A frozen one only falls silent, as when its machine loses power.
+ */
+record LeaderLoss(Fault.Kind fault) implements Scenario {
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
         Rig rig = bench.rig();
-        int from = Bench.WARM_UP_SECONDS;
+        Bench.Course course = bench.warmedUp(
+                bench.targets(), Bench.phase(bench.rate(), bench.options().seconds()));
+        int from = course.from();
         int end = from + bench.options().seconds();
-        bench.console().step("Playing %,.0f requests a second", bench.options().rate());
+        bench.console().step("Playing %,.0f requests a second", bench.rate());
         Trial trial;
         try (Witness witness = rig.witness()) {
-            var phases = Bench.warmedUp(
-                    Bench.phase(bench.options().rate(), bench.options().seconds()));
-            trial = rig.play(bench.plan(bench.targets(), phases), exchange -> {
+            trial = rig.play(bench.plan(bench.targets(), course.phases()), exchange -> {
                 exchange.sleepUntil(Duration.ofSeconds(from).plusMillis(500));
                 String leader = leader(rig.cluster().file());
-                bench.console().step("Killing the leader %s", leader);
-                witness.fault(Fault.Kind.KILL, Fault.Scope.LEDGER, leader);
-                rig.cluster().kill(leader);
+                bench.console().step("%s the leader %s", fault == Fault.Kind.KILL ? "Killing" : "Freezing", leader);
+                Runnable mended = witness.fault(fault, Fault.Scope.LEDGER, leader);
+                strike(rig.cluster(), leader);
+                exchange.await();
+                mend(rig.cluster(), leader);
+                mended.run();
             });
         }
         double[] gaps = BidGaps.longestSeconds(
                 rig.record(), trial.part(), bench.options().cluster().shards(), from, end);
         return Findings.of(trial, from, end, _ -> {
             Figures.printLoad(trial, from, end, bench.console());
+            bench.console().keep("gap_s", Arrays.stream(gaps).max().orElseThrow());
             for (int shard = 0; shard < gaps.length; shard++) {
                 bench.console()
                         .check(
@@ -46,12 +55,29 @@ final class LeaderKill implements Scenario {
         });
     }
 
+    private void strike(LocalCluster cluster, String name) {
+        if (fault == Fault.Kind.KILL) {
+            cluster.kill(name);
+        } else {
+            cluster.pause(name);
+        }
+    }
+
+    private void mend(LocalCluster cluster, String name) {
+        if (fault == Fault.Kind.KILL) {
+            cluster.start(name);
+        } else {
+            cluster.resume(name);
+        }
+        cluster.awaitReady();
+    }
+
     private static String leader(ClusterFile cluster) throws IOException {
         for (ClusterFile.Node node : cluster.withRole("ledger")) {
             if (Metrics.sum(node, "tamberlane_ledger_leader") > 0) {
                 return node.name();
             }
         }
-        throw new UserError("no shard had a leader to kill");
+        throw new UserError("no shard had a leader");
     }
 }
