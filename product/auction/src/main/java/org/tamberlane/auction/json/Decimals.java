@@ -2,6 +2,7 @@ package org.tamberlane.auction.json;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.stream.LongStream;
 
 /** Reads decimal numbers exactly, as whole counts of a small unit. */
 public final class Decimals {
@@ -13,10 +14,33 @@ public final class Decimals {
     private static final int MAX_DIGITS = 18;
     private static final int MAX_TEXT_LENGTH = 400;
 
+    private static final int MAX_SHORT_DECIMALS = 9;
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
+            .limit(MAX_SHORT_DECIMALS + 1)
+            .toArray();
+
     private Decimals() {}
 
     /** The number times ten to the power of {@code decimals}, rounded up or down. */
     public static long scaled(Text text, int decimals, boolean roundUp) {
+        int length = text.length();
+        if (length > 0 && length <= Long.BYTES && decimals <= MAX_SHORT_DECIMALS) {
+            long word = text.word(0);
+            int whole = Words.leadingDigits(word);
+            if (whole == length) {
+                return Words.decimal(word, length) * POWERS_OF_TEN[decimals];
+            }
+            int places = length - whole - 1;
+            long beforePoint = (1L << (Byte.SIZE * whole)) - 1;
+            long digits = (word & beforePoint) | (word >>> Byte.SIZE & ~beforePoint);
+            if (whole > 0 && text.at(whole) == '.' && places <= decimals && Words.leadingDigits(digits) == length - 1) {
+                return Words.decimal(digits, length - 1) * POWERS_OF_TEN[decimals - places];
+            }
+        }
+        return scaledDigitByDigit(text, decimals, roundUp);
+    }
+
+    private static long scaledDigitByDigit(Text text, int decimals, boolean roundUp) {
         int point = text.find('.', 0);
         if (point == 0 || point + decimals > MAX_DIGITS) {
             return scaledInAnyNotation(text, decimals, roundUp);

@@ -1,8 +1,12 @@
 package org.tamberlane.auction.json;
 
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Every JSON field name that some request reader acts on. The rest are skipped unseen. */
+/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 128. */
 public enum Field {
     ACAT,
     API,
@@ -102,6 +106,13 @@ public enum Field {
     WMIN,
     WRATIO,
     WSEAT;
+
+    private static final Map<String, Field> BY_NAME =
+            Stream.of(values()).collect(Collectors.toMap(Field::jsonName, field -> field));
+
+    static @Nullable Field named(Text name) {
+        return BY_NAME.get(name.toString());
+    }
 
     public String jsonName() {
         return name().toLowerCase(Locale.ROOT);

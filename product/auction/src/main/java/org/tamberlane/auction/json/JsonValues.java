@@ -1,7 +1,6 @@
 package org.tamberlane.auction.json;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.json.JsonCursor.Shape;
 
 /**
  * Reads values as exchanges really write them: null or "" is absent, a number may be quoted, a flag may be a boolean,
@@ -20,22 +19,19 @@ public final class JsonValues {
     private long openLists;
     private boolean doubt;
 
-    public void open(byte[] bytes, int offset, int length) {
+    /** Returns false if the document does not start as an object, and throws {@link MalformedRequest} if it is broken. */
+    public boolean openObject(byte[] bytes, int offset, int length, int sender) {
         openLists = 0;
         doubt = false;
-        cursor.open(bytes, offset, length);
-    }
-
-    public void close() {
-        cursor.close();
+        return cursor.openObject(bytes, offset, length, sender);
     }
 
     public boolean atScalar() {
-        return cursor.shape() == Shape.SCALAR;
+        return cursor.shape() == Tape.SCALAR;
     }
 
     public boolean atObject() {
-        return cursor.shape() == Shape.OBJECT;
+        return cursor.shape() == Tape.OBJECT;
     }
 
     public void skip() {
@@ -66,21 +62,24 @@ public final class JsonValues {
             cursor.enter();
             return nextField();
         }
-        if (cursor.shape() == Shape.ARRAY) {
+        if (cursor.shape() == Tape.ARRAY) {
             cursor.enter(); // PHP writes an empty object as []
             while (cursor.nextElement()) {
                 doubt = true;
                 cursor.skip();
             }
-        } else {
+        } else if (atScalar()) {
             doubt |= !cursor.scalar().isEmpty();
+        } else {
+            doubt = true;
+            cursor.skip();
         }
         return null;
     }
 
     public @Nullable Field nextField() {
         Field field = cursor.nextField();
-        while (field != null && cursor.shape() == Shape.NULL) {
+        while (field != null && cursor.shape() == Tape.NULL) {
             cursor.skip();
             field = cursor.nextField();
         }
@@ -89,7 +88,7 @@ public final class JsonValues {
 
     /** Starts a list, and moves to its first item if it has one. */
     public boolean firstItem() {
-        boolean isArray = cursor.shape() == Shape.ARRAY;
+        boolean isArray = cursor.shape() == Tape.ARRAY;
         if (isArray) {
             cursor.enter();
         }
@@ -104,7 +103,7 @@ public final class JsonValues {
             return true;
         }
         while (state == IN_ARRAY && cursor.nextElement()) {
-            if (cursor.shape() != Shape.NULL) {
+            if (cursor.shape() != Tape.NULL) {
                 return true;
             }
             cursor.skip();

@@ -77,11 +77,18 @@ public final class Text {
 
     /** The first index of the character at or after {@code from}, or the length if there is none. */
     public int find(char ascii, int from) {
-        int index = from;
-        while (index < length && at(index) != ascii) {
-            index++;
+        for (int index = from; index < length; index += Long.BYTES) {
+            long found = Words.firstOf(word(index), ascii);
+            if (found != 0) {
+                return index + (Long.numberOfTrailingZeros(found) >>> 3);
+            }
         }
-        return index;
+        return Math.max(from, length);
+    }
+
+    /** Up to eight bytes from an index within the text, padded with zeros. */
+    public long word(int index) {
+        return Words.part(bytes, offset + index, Math.min(length - index, Long.BYTES));
     }
 
     /** Whether the given lower-case ASCII stands at {@code from}, in either letter case. */
@@ -108,11 +115,11 @@ public final class Text {
     }
 
     public boolean isValidUtf8() {
-        int highBits = 0;
-        for (int i = 0; i < length; i++) {
-            highBits |= at(i);
+        long bits = 0;
+        for (int i = 0; i < length; i += Long.BYTES) {
+            bits |= word(i);
         }
-        if (highBits >= 0) {
+        if ((bits & Words.HIGH_BITS) == 0) {
             return true;
         }
         try {

@@ -18,6 +18,36 @@ public final class Words {
         return (long) LONGS.get(bytes, at);
     }
 
+    static void put(byte[] bytes, int at, long word) {
+        LONGS.set(bytes, at, word);
+    }
+
+    /** Zero unless the word has this character. Otherwise its lowest bit lies in the first byte that is it. */
+    public static long firstOf(long word, char ascii) {
+        return ((word ^ ascii * EACH_BYTE) - EACH_BYTE) & ~word & HIGH_BITS;
+    }
+
+    /** With its ASCII capitals in lower case. */
+    public static long lowerCase(long word) {
+        long ascii = word & ~HIGH_BITS;
+        long capitals = (ascii + (0x80 - 'A') * EACH_BYTE) & ~(ascii + (0x7f - 'Z') * EACH_BYTE) & ~word & HIGH_BITS;
+        return word | capitals >>> 2;
+    }
+
+    /** The number that its first {@code count} bytes spell, which are from one to eight ASCII digits. */
+    static long decimal(long word, int count) {
+        long digits = (word & 0x0f * EACH_BYTE) << (Long.SIZE - Byte.SIZE * count);
+        long pairs = (digits * (10 << 8 | 1)) >>> 8 & 0x00FF00FF00FF00FFL;
+        long fours = (pairs * (100 << 16 | 1)) >>> 16 & 0x0000FFFF0000FFFFL;
+        return (fours * (10_000L << 32 | 1)) >>> 32;
+    }
+
+    /** How many of its first bytes are ASCII digits. */
+    static int leadingDigits(long word) {
+        long values = word ^ '0' * EACH_BYTE;
+        return Long.numberOfTrailingZeros((values + (0x80 - 10) * EACH_BYTE | values) & HIGH_BITS) >>> 3;
+    }
+
     /** From one to eight bytes, padded with zeros. */
     public static long part(byte[] bytes, int at, int count) {
         if (at + Long.BYTES <= bytes.length) {

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.key;
 
-import static org.tamberlane.auction.json.Words.EACH_BYTE;
 import static org.tamberlane.auction.json.Words.HIGH_BITS;
+import static org.tamberlane.auction.json.Words.firstOf;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Locale;
@@ -32,6 +32,10 @@ public enum Kind {
 
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;
+
+    private static final long HTTPS = Text.of("https://").word(0);
+    private static final long HTTP = Text.of("http://").word(0);
+    private static final long WWW = Text.of("www.").word(0);
 
     public long key(String value) {
         return key(Text.of(value));
@@ -72,9 +76,10 @@ public enum Kind {
         while (from < value.length() && value.at(from) == ' ') {
             from++;
         }
-        if (this == PROPERTY) {
-            from += value.hasAt(from, "https://") ? 8 : value.hasAt(from, "http://") ? 7 : 0;
-            from += value.hasAt(from, "www.") ? 4 : 0;
+        if (this == PROPERTY && from < value.length()) {
+            long head = Words.lowerCase(value.word(from));
+            from += head == HTTPS ? 8 : head << Byte.SIZE == HTTP << Byte.SIZE ? 7 : 0;
+            from += from < value.length() && (int) Words.lowerCase(value.word(from)) == WWW ? 4 : 0;
         }
         return from;
     }
@@ -82,10 +87,7 @@ public enum Kind {
     private int end(Text value, int from) {
         int to = value.length();
         if (this == PROPERTY) {
-            to = from;
-            while (to < value.length() && !endsHost(value.at(to))) {
-                to++;
-            }
+            to = hostEnd(value, from);
         } else if (this == LANGUAGE) {
             to = Math.min(value.find('-', from), value.find('_', from));
         }
@@ -95,8 +97,15 @@ public enum Kind {
         return to;
     }
 
-    private static boolean endsHost(byte b) {
-        return b <= '?' && (b == '/' || b == ':' || b == '?' || b == '#');
+    private static int hostEnd(Text value, int from) {
+        for (int at = from; at < value.length(); at += Long.BYTES) {
+            long word = value.word(at);
+            long found = firstOf(word, '/') | firstOf(word, ':') | firstOf(word, '?') | firstOf(word, '#');
+            if (found != 0) {
+                return at + (Long.numberOfTrailingZeros(found) >>> 3);
+            }
+        }
+        return value.length();
     }
 
     /** The key of part of a text, taken as it stands except for letter case. */
@@ -123,8 +132,7 @@ public enum Kind {
                 if ((word & HIGH_BITS) != 0) {
                     return NO_KEY;
                 }
-                long capitals = (word + (0x80 - 'A') * EACH_BYTE) & ~(word + (0x7f - 'Z') * EACH_BYTE) & HIGH_BITS;
-                word |= capitals >>> 2;
+                word = Words.lowerCase(word);
             }
             hash = HashCommon.murmurHash3(hash ^ word);
         }

@@ -1,6 +1,6 @@
 package org.tamberlane.auction.request;
 
-/** A request past any of these is refused as malformed. Nesting has its limit in the JSON cursor. */
+/** A request past any of these is refused as malformed. Nesting has its limit in the JSON syntax. */
 public final class Limits {
     public static final int BODY_BYTES = 1 << 20;
     public static final int IMPS = 128;

@@ -46,12 +46,11 @@ public final class NativeSlot extends Slot {
             return;
         }
         try {
-            embedded.open(json.bytes(), json.offset(), json.length());
-            boolean outer = embedded.beginPart();
-            if (embedded.atObject()) {
-                readMarkupRequest(embedded);
-                embedded.close();
+            if (!embedded.openObject(json.bytes(), json.offset(), json.length(), 0)) {
+                return;
             }
+            boolean outer = embedded.beginPart();
+            readMarkupRequest(embedded);
             if (!embedded.endPart(outer)) {
                 in.raiseDoubt();
             }

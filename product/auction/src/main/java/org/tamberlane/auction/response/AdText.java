@@ -11,7 +11,9 @@ import org.tamberlane.campaign.Creative;
 /** The parts of a bid that depend only on the creative, written once when its campaign is indexed. Immutable. */
 public final class AdText {
     /** Markup may hold this where the billing URL belongs, as in a VAST {@code Impression} element. */
-    private static final Pattern AT_MACRO = Pattern.compile("${TAMBERLANE_BILLING_URL}", Pattern.LITERAL);
+    private static final String MACRO = "${TAMBERLANE_BILLING_URL}";
+
+    private static final Pattern AT_MACRO = Pattern.compile(MACRO, Pattern.LITERAL);
 
     private static final ThreadLocal<JsonOutput> SCRATCH = ThreadLocal.withInitial(JsonOutput::new);
 
@@ -42,7 +44,7 @@ public final class AdText {
                 yield "";
             }
         };
-        String[] stretches = AT_MACRO.split(markup, -1);
+        String[] stretches = markup.contains(MACRO) ? AT_MACRO.split(markup, -1) : new String[] {markup};
         fields = out.raw(",\"adm\":\"").escaped(stretches[0]).toByteArray();
         markupRest = stretches.length == 1
                 ? List.of()

@@ -26,11 +26,14 @@ public final class CursorComparison {
     private static final JsonFactory JACKSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(JsonCursor.MAX_DEPTH)
+                    .maxNestingDepth(Syntax.MAX_DEPTH)
                     .maxNumberLength(Integer.MAX_VALUE)
                     .maxNameLength(Integer.MAX_VALUE)
                     .build())
             .build();
+
+    /** Has read every earlier document, broken ones too, and so recognises phrases that a new cursor must parse. */
+    private static final JsonCursor EXPERIENCED = new JsonCursor();
 
     private CursorComparison() {}
 
@@ -44,8 +47,10 @@ public final class CursorComparison {
         byte[] padded = new byte[document.length + 20];
         Arrays.fill(padded, (byte) '"');
         System.arraycopy(document, 0, padded, 3, document.length);
-        for (List<String> seen :
-                List.of(byCursor(document, 0, document.length), byCursor(padded, 3, document.length))) {
+        for (List<String> seen : List.of(
+                byCursor(new JsonCursor(), document, 0, document.length),
+                byCursor(EXPERIENCED, padded, 3, document.length),
+                byCursor(EXPERIENCED, document, 0, document.length))) {
             if (!seen.equals(expected)) {
                 throw new AssertionError("Jackson saw " + expected + " but the cursor saw " + seen + " in "
                         + new String(document, UTF_8));
@@ -56,19 +61,17 @@ public final class CursorComparison {
 
     /** The values under known fields, on which the two agree once {@link #check} has passed. */
     public static List<String> scalars(byte[] document) {
-        return byCursor(document, 0, document.length).stream()
+        return byCursor(EXPERIENCED, document, 0, document.length).stream()
                 .filter(seen -> seen.startsWith("="))
                 .map(seen -> seen.substring(1))
                 .toList();
     }
 
-    private static List<String> byCursor(byte[] bytes, int offset, int length) {
+    private static List<String> byCursor(JsonCursor cursor, byte[] bytes, int offset, int length) {
         List<String> seen = new ArrayList<>();
-        JsonCursor cursor = new JsonCursor();
         try {
             cursor.open(bytes, offset, length);
             walk(cursor, seen);
-            cursor.close();
             return seen;
         } catch (MalformedRequest e) {
             return MALFORMED;
@@ -77,7 +80,7 @@ public final class CursorComparison {
 
     private static void walk(JsonCursor cursor, List<String> seen) {
         switch (cursor.shape()) {
-            case OBJECT -> {
+            case Tape.OBJECT -> {
                 seen.add("{");
                 cursor.enter();
                 for (Field field = cursor.nextField(); field != null; field = cursor.nextField()) {
@@ -86,7 +89,7 @@ public final class CursorComparison {
                 }
                 seen.add("}");
             }
-            case ARRAY -> {
+            case Tape.ARRAY -> {
                 seen.add("[");
                 cursor.enter();
                 while (cursor.nextElement()) {
@@ -94,11 +97,11 @@ public final class CursorComparison {
                 }
                 seen.add("]");
             }
-            case NULL -> {
+            case Tape.NULL -> {
                 seen.add("null");
                 cursor.skip();
             }
-            case SCALAR -> seen.add(scalar(cursor.scalar().toString()));
+            default -> seen.add(scalar(cursor.scalar().toString()));
         }
     }
 
