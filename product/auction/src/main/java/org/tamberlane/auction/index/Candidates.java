@@ -26,6 +26,8 @@ public final class Candidates<T> {
     /** Those at the current price that have not been handed out: the layer in the high half, the ordinal in the low. */
     private final LongArrayList tied = new LongArrayList();
 
+    private long[] directoryWords = {};
+
     // By list.
     private long[] keys = {};
     private int[] layerNumbers = {};
@@ -91,8 +93,8 @@ public final class Candidates<T> {
             Layer<T> layer = layers[layerNumbers[sampledList]];
             int ordinal = layer.postings.ordinal(sampledAt);
             if (layer.postings.hasTag(sampledAt, Postings.tag(keys[sampledList]))
-                    && layer.rank(ordinal) >= lowestRank
-                    && mayMatch(layer, ordinal)
+                    && layer.postings.price(sampledAt) >= lowestRank
+                    && mayMatch(layer, sampledAt)
                     && isFirstPosting(layer.postings, ordinal)) {
                 return layer.campaign(ordinal);
             }
@@ -110,6 +112,7 @@ public final class Candidates<T> {
         int most = layers.length * imp.count();
         if (keys.length < most) {
             keys = Arrays.copyOf(keys, 2 * most);
+            directoryWords = new long[keys.length];
             layerNumbers = new int[keys.length];
             positions = new int[keys.length];
         }
@@ -117,9 +120,12 @@ public final class Candidates<T> {
         for (int layer = 0; layer < layers.length; layer++) {
             Postings postings = layers[layer].postings;
             for (int i = 0; i < imp.count(); i++) {
+                directoryWords[i] = postings.directoryWord(imp.get(i));
+            }
+            for (int i = 0; i < imp.count(); i++) {
                 keys[found] = imp.get(i);
                 layerNumbers[found] = layer;
-                found += postings.mayHave(imp.get(i));
+                found += Postings.mayHave(imp.get(i), directoryWords[i]) ? 1 : 0;
             }
         }
         listCount = found;
@@ -140,21 +146,19 @@ public final class Candidates<T> {
         int tag = Postings.tag(keys[list]);
         int end = postings.end(keys[list]);
         for (int at = positions[list]; (at = postings.nextFunded(at, end, tag, fundedSlots)) < end; at++) {
-            int ordinal = postings.ordinal(at);
-            long rank = layer.rank(ordinal);
-            if (rank < lowestRank) {
+            if (postings.price(at) < lowestRank) {
                 return;
             }
-            if (mayMatch(layer, ordinal)) {
+            if (mayMatch(layer, at)) {
                 positions[list] = at;
-                heads.enqueue(~(Rank.price(rank) | list));
+                heads.enqueue(~(postings.price(at) | list));
                 return;
             }
         }
     }
 
-    private boolean mayMatch(Layer<T> layer, int ordinal) {
-        return imp.mayMatch(layer, ordinal) && !layer.isReplaced(Rank.slot(layer.rank(ordinal)));
+    private boolean mayMatch(Layer<T> layer, int posting) {
+        return imp.mayMatch(layer, posting) && !layer.isReplaced(layer.postings.slot(posting));
     }
 
     private boolean gatherNextPrice() {

@@ -7,7 +7,7 @@ import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.rules.Opportunity;
 
-/** An imp as the index sees it: the keys to look up, and the tests on a campaign's summary. Reused by one thread. */
+/** An imp as the index sees it: the keys to look up, and the tests on a posting. Reused by one thread. */
 final class ImpKeys {
     private final Fingerprints fingerprints = new Fingerprints();
     private long[] keys = new long[32];
@@ -57,19 +57,19 @@ final class ImpKeys {
         return keys[index];
     }
 
-    boolean mayMatch(Layer<?> layer, int ordinal) {
-        if (!Signature.overlap(layer.signature(ordinal), signature)) {
+    boolean mayMatch(Layer<?> layer, int posting) {
+        long campaign = layer.postings.signature(posting);
+        if (!Signature.overlap(campaign, signature)) {
             return false;
         }
-        long word = layer.fingerprints(ordinal);
-        if (word == Fingerprints.ANY) {
+        if ((campaign & Signature.HAS_FINGERPRINTS) == 0) {
             return true;
         }
         if (!fingerprintsMarked) {
             fingerprints.mark(keys, countBeforePairs);
             fingerprintsMarked = true;
         }
-        return fingerprints.anyMarked(word);
+        return fingerprints.anyMarked(layer.fingerprints(layer.postings.ordinal(posting)));
     }
 
     private void add(KeySet set) {

@@ -36,7 +36,6 @@ public final class IndexedCampaign<T> {
         this.attachment = attachment;
         rules = new CampaignRules(offer, scratch);
         rank = Rank.of(offer.bidCpm().nanos(), slot);
-        signature = Signature.of(offer, rules);
         int narrowest = Audience.DEALS;
         while (narrowest <= Audience.OPERATING_SYSTEMS && rules.find(narrowest) == NONE) {
             narrowest++;
@@ -46,6 +45,7 @@ public final class IndexedCampaign<T> {
         pairedList = (long) length(anchorList) * length(segments) <= MAX_PAIRS ? segments : NONE;
         anchorCount = length(anchorList) * length(pairedList);
         fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
+        signature = Signature.of(offer, rules) | (fingerprints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
         texts = new AdText[offer.creatives().size()];
         for (int i = 0; i < texts.length; i++) {
             texts[i] = new AdText(offer.id(), offer.creatives().get(i));

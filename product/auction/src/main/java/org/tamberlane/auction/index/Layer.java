@@ -5,8 +5,6 @@ import java.util.List;
 
 /** Campaigns that were filed together, dearest first, less those that have been replaced since. Immutable. */
 final class Layer<T> {
-    private static final int SUMMARY_WORDS = 3;
-
     final Postings postings;
 
     /** How many have not been replaced. */
@@ -14,8 +12,8 @@ final class Layer<T> {
 
     private final IndexedCampaign<T>[] byOrdinal;
 
-    /** Each campaign's rank, signature and fingerprints, close together, as most are ruled out on these alone. */
-    private final long[] summaries;
+    /** By ordinal, and close together, as a long list may have many to test. */
+    private final long[] fingerprints;
 
     private final BitSet slots;
     private final long[] replacedSlots;
@@ -26,14 +24,12 @@ final class Layer<T> {
         postings = new Postings(campaigns);
         size = campaigns.size();
         byOrdinal = (IndexedCampaign<T>[]) campaigns.toArray(new IndexedCampaign<?>[0]);
-        summaries = new long[SUMMARY_WORDS * size];
+        fingerprints = new long[size];
         slots = new BitSet();
         replacedSlots = new long[0];
         for (int ordinal = 0; ordinal < size; ordinal++) {
             IndexedCampaign<T> campaign = byOrdinal[ordinal];
-            summaries[SUMMARY_WORDS * ordinal] = campaign.rank;
-            summaries[SUMMARY_WORDS * ordinal + 1] = campaign.signature;
-            summaries[SUMMARY_WORDS * ordinal + 2] = campaign.fingerprints;
+            fingerprints[ordinal] = campaign.fingerprints;
             slots.set(campaign.slot());
         }
     }
@@ -41,7 +37,7 @@ final class Layer<T> {
     private Layer(Layer<T> whole, BitSet replaced) {
         postings = whole.postings;
         byOrdinal = whole.byOrdinal;
-        summaries = whole.summaries;
+        fingerprints = whole.fingerprints;
         slots = whole.slots;
         replacedSlots = replaced.toLongArray();
         size = byOrdinal.length - replaced.cardinality();
@@ -59,9 +55,9 @@ final class Layer<T> {
 
     /** Adds those that have not been replaced. */
     void addTo(List<IndexedCampaign<T>> campaigns) {
-        for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
-            if (!isReplaced(Rank.slot(rank(ordinal)))) {
-                campaigns.add(byOrdinal[ordinal]);
+        for (IndexedCampaign<T> campaign : byOrdinal) {
+            if (!isReplaced(campaign.slot())) {
+                campaigns.add(campaign);
             }
         }
     }
@@ -78,15 +74,7 @@ final class Layer<T> {
         return byOrdinal[ordinal];
     }
 
-    long rank(int ordinal) {
-        return summaries[SUMMARY_WORDS * ordinal];
-    }
-
-    long signature(int ordinal) {
-        return summaries[SUMMARY_WORDS * ordinal + 1];
-    }
-
     long fingerprints(int ordinal) {
-        return summaries[SUMMARY_WORDS * ordinal + 2];
+        return fingerprints[ordinal];
     }
 }

@@ -8,8 +8,11 @@ import java.util.List;
  *
  * <p>It stores no keys, so now and then it names a campaign wrongly, which the campaign's rules then turn down. A key
  * picks a bucket, whose word in the directory holds a small Bloom filter and the start of the bucket's postings. So
- * most keys without campaigns cost one cache miss, and the others two. A posting holds the campaign's slot, for the test
- * of whether it has money, and a short <em>tag</em> of the key. Within a bucket, postings are in the order of the run.
+ * most keys without campaigns cost one cache miss, and the others two. Within a bucket, postings are in the order of the
+ * run.
+ *
+ * <p>Most postings are passed over for want of money, so the campaign's slot and a short <em>tag</em> of the key lie in an
+ * array of their own. Most of the rest are ruled out by their price or {@link Signature}, which lie in another.
  */
 final class Postings {
     private static final int POSTINGS_PER_BUCKET = 4;
@@ -21,7 +24,9 @@ final class Postings {
     private final long[] directory;
 
     private final int[] slotsAndTags;
-    private final int[] ordinals;
+
+    /** Two words a posting: the price with the ordinal in place of the slot, and the signature. */
+    private final long[] details;
 
     /** A counting sort, which fills each bucket from its end. */
     Postings(List<? extends IndexedCampaign<?>> run) {
@@ -31,7 +36,7 @@ final class Postings {
         }
         directory = new long[Math.max(MIN_BUCKETS, count / POSTINGS_PER_BUCKET) + 1];
         slotsAndTags = new int[count];
-        ordinals = new int[count];
+        details = new long[Math.multiplyExact(2, count)];
         long[] keys = new long[count];
         int next = 0;
         for (IndexedCampaign<?> campaign : run) {
@@ -50,7 +55,8 @@ final class Postings {
                 long key = keys[--next];
                 int at = (int) --directory[bucket(key)];
                 slotsAndTags[at] = campaign.slot() << TAG_BITS | tag(key);
-                ordinals[at] = ordinal;
+                details[2 * at] = Rank.price(campaign.rank) | ordinal;
+                details[2 * at + 1] = campaign.signature;
             }
         }
     }
@@ -59,10 +65,13 @@ final class Postings {
         return (int) (key >>> 24) & TAG_MASK;
     }
 
-    /** Zero for most keys without postings, and 1 otherwise. It does not branch, so several calls wait for memory at once. */
-    int mayHave(long key) {
-        long missing = filterBits(key) & ~directory[bucket(key)];
-        return (int) (((missing >>> Integer.SIZE) - 1) >>> (Long.SIZE - 1));
+    /** False for most keys without postings. */
+    static boolean mayHave(long key, long directoryWord) {
+        return (filterBits(key) & ~directoryWord) == 0;
+    }
+
+    long directoryWord(long key) {
+        return directory[bucket(key)];
     }
 
     /** The first posting of the key's bucket. */
@@ -89,13 +98,13 @@ final class Postings {
         int end = end(key);
         for (int high = end; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (ordinals[middle] < ordinal) {
+            if (ordinal(middle) < ordinal) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        for (int at = low; at < end && ordinals[at] == ordinal; at++) {
+        for (int at = low; at < end && ordinal(at) == ordinal; at++) {
             if (hasTag(at, tag(key))) {
                 return at;
             }
@@ -112,7 +121,15 @@ final class Postings {
     }
 
     int ordinal(int at) {
-        return ordinals[at];
+        return Rank.slot(details[2 * at]);
+    }
+
+    long price(int at) {
+        return Rank.price(details[2 * at]);
+    }
+
+    long signature(int at) {
+        return details[2 * at + 1];
     }
 
     /** Keys are hashes already. Their high half picks the bucket, and other bits the tag and the filter's bits. */

@@ -15,11 +15,14 @@ import org.tamberlane.campaign.Offer;
  * imp's in one of those three parts can't match it, which rules out most campaigns without a look at their rules.
  */
 final class Signature {
+    /** In none of the parts. Set for a campaign whose {@link Fingerprints} are worth a look too. */
+    static final long HAS_FINGERPRINTS = 1L << 3;
+
     private static final long VIDEO = 1;
     private static final long AUDIO = 1 << 1;
     private static final long NATIVE = 1 << 2;
-    private static final int SIZES_SHIFT = 3;
-    private static final int SIZE_BITS = 20;
+    private static final int SIZES_SHIFT = 4;
+    private static final int SIZE_BITS = 19;
     private static final int DEVICES_SHIFT = SIZES_SHIFT + SIZE_BITS;
     private static final int COUNTRIES_SHIFT = 32;
 
