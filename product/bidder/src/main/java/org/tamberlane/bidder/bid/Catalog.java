@@ -1,7 +1,6 @@
 package org.tamberlane.bidder.bid;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +32,10 @@ public final class Catalog {
     private final Executor afterQuiet;
     private final Object building = new Object();
     private final AtomicLong finishedRuns = new AtomicLong();
+    private final FundedSlots funded = new FundedSlots();
     private final Map<Integer, Pending> pendingBySlot = new HashMap<>();
     private volatile boolean indexing;
     private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
-    private volatile long[] fundedSlots = {};
 
     /** Indexes are built on {@code indexer}, so that a bulk edit holds up neither requests nor renewals. */
     public Catalog(int shards, Executor indexer) {
@@ -69,22 +68,20 @@ public final class Catalog {
     }
 
     long[] fundedSlots() {
-        return fundedSlots;
+        return funded.words();
     }
 
-    synchronized void markFunded(int slot) {
-        int word = slot / Long.SIZE;
-        long[] words = word < fundedSlots.length ? fundedSlots : Arrays.copyOf(fundedSlots, 2 * word + 1);
-        words[word] |= 1L << slot;
-        fundedSlots = words;
+    void markFunded(int slot) {
+        funded.mark(slot);
     }
 
-    /** The check runs under the lock, so that money arriving meanwhile is not overlooked. */
-    synchronized void unmarkUnless(int slot, BooleanSupplier isFunded) {
-        long[] words = fundedSlots;
-        if (slot / Long.SIZE < words.length && !isFunded.getAsBoolean()) {
-            words[slot / Long.SIZE] &= ~(1L << slot);
-        }
+    void unmarkUnless(int slot, BooleanSupplier isFunded) {
+        funded.unmarkUnless(slot, isFunded);
+    }
+
+    /** For a campaign whose wallet has heard of a newer revision. Until that is indexed, it could only be refused. */
+    void unmarkUntilReindexed(Listed campaign) {
+        funded.unmarkUntilReindexed(campaign);
     }
 
     private void define(int shard, List<Definition> definitions) {
@@ -102,6 +99,10 @@ public final class Catalog {
             List<Pending> changes = batch;
             synchronized (building) {
                 index = index.with(() -> changes.stream().map(this::entry).iterator());
+            }
+            for (Pending each : batch) {
+                Definition definition = each.definition();
+                funded.indexed(slot(each.shard(), definition.campaign()), definition.sequence());
             }
         }
         long run = finishedRuns.incrementAndGet();
