@@ -22,16 +22,16 @@ import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.UserError;
 
 /** Calls the admin API, moving on to the next URL while a node is down or unavailable. Every call is safe to repeat. */
-public final class AdminClient {
+public final class AdminClient implements AutoCloseable {
     private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
-    private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+    public static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
     private static final int MAX_LISTED_ROWS = 50;
 
     private final List<URI> urls;
     private final String token;
     private final HttpClient http;
 
-    public AdminClient(AdminOptions options) {
+    AdminClient(AdminOptions options) {
         urls = options.urls();
         token = options.token();
         if (!token.chars().allMatch(c -> c >= ' ' && c <= '~')) {
@@ -110,6 +110,18 @@ public final class AdminClient {
             }
         }
         throw new UserError("no ledger node could serve the call:\n  " + String.join("\n  ", failures));
+    }
+
+    /** Makes a call that has no body and no answer, waiting up to {@code limit} for it to end. */
+    public void post(String path, Duration limit) throws IOException, InterruptedException {
+        send(path, request -> request.POST(HttpRequest.BodyPublishers.noBody()).timeout(limit))
+                .close();
+    }
+
+    /** Left open, the client's thread would delay the JVM's exit by 0.3 s. */
+    @Override
+    public void close() {
+        http.shutdownNow();
     }
 
     public static UserError brokeOff(IOException cause) {

@@ -5,30 +5,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code tamberlane bidding}. */
 @Command(
         name = "bidding",
         description = "The stop switch, for everything, a region or an exchange. Wins are still taken.")
-public final class BiddingCommand implements Subcommand, Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
-    @Mixin
-    private AdminOptions admin;
-
+public final class BiddingCommand extends AdminCommand implements Subcommand {
     @Parameters(paramLabel = "ACTION", arity = "0..1", description = "stop, start or status (the default).")
     private String action = "status";
 
@@ -39,8 +28,7 @@ public final class BiddingCommand implements Subcommand, Callable<Integer> {
     private @Nullable String exchange;
 
     @Override
-    public Integer call() throws InterruptedException {
-        var client = new AdminClient(admin);
+    protected void run(AdminClient client) throws InterruptedException {
         try (InputStream answer = switch (action) {
             case "status" -> client.get("/v1/bidding");
             case "stop", "start" -> turn(client, action.equals("start"));
@@ -50,7 +38,6 @@ public final class BiddingCommand implements Subcommand, Callable<Integer> {
         } catch (IOException e) {
             throw AdminClient.brokeOff(e);
         }
-        return 0;
     }
 
     private InputStream turn(AdminClient client, boolean enabled) throws InterruptedException {
@@ -66,10 +53,9 @@ public final class BiddingCommand implements Subcommand, Callable<Integer> {
     }
 
     private void print(JsonNode state) {
-        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter out = out();
         out.println(state.path("enabled").asBoolean() ? "Bidding is on." : "Bidding is stopped everywhere.");
         state.path("stopped_regions").forEach(name -> out.println("Stopped in region " + name.asText() + "."));
         state.path("stopped_exchanges").forEach(name -> out.println("Stopped for exchange " + name.asText() + "."));
-        out.flush();
     }
 }

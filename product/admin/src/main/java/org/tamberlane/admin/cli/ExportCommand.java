@@ -1,17 +1,11 @@
 package org.tamberlane.admin.cli;
 
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.command.AdminOptions;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "export", description = "Writes campaigns to standard output, in a form that import takes back.")
-final class ExportCommand implements Callable<Integer> {
-    @Mixin
-    private AdminOptions admin;
-
+final class ExportCommand extends AdminCommand {
     @Option(names = "--format", paramLabel = "FORMAT", description = "jsonl (the default) or csv.")
     private String format = "jsonl";
 
@@ -22,9 +16,7 @@ final class ExportCommand implements Callable<Integer> {
     private @Nullable String status;
 
     @Override
-    public Integer call() throws InterruptedException {
-        new AdminClient(admin)
-                .print(AdminClient.path("/v1/campaigns", "format", format, "advertiser", advertiser, "status", status));
-        return 0;
+    protected void run(AdminClient client) throws InterruptedException {
+        client.print(AdminClient.path("/v1/campaigns", "format", format, "advertiser", advertiser, "status", status));
     }
 }

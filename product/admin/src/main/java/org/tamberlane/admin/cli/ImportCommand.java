@@ -13,32 +13,21 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.UserError;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "import",
         description = "Creates and changes campaigns from a file. If any row is invalid or stale, nothing changes.")
-final class ImportCommand implements Callable<Integer> {
+final class ImportCommand extends AdminCommand {
     private static final int LONG_IMPORT_BYTES = 1 << 20;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_SHOWN_LENGTH = 80;
-
-    @Spec
-    private CommandSpec spec;
-
-    @Mixin
-    private AdminOptions admin;
 
     @Parameters(paramLabel = "FILE", description = "JSON Lines or CSV, in UTF-8; - reads standard input.")
     private Path file;
@@ -53,8 +42,7 @@ final class ImportCommand implements Callable<Integer> {
     private boolean replace;
 
     @Override
-    public Integer call() throws InterruptedException {
-        var client = new AdminClient(admin);
+    protected void run(AdminClient client) throws InterruptedException {
         byte[] bytes = read();
         if (bytes.length > LONG_IMPORT_BYTES) {
             progress("Checking " + (bytes.length >> 20) + " MiB of campaigns");
@@ -68,7 +56,6 @@ final class ImportCommand implements Callable<Integer> {
         } catch (IOException e) {
             throw new UserError("the import broke off midway; it is safe to run it again", e);
         }
-        return 0;
     }
 
     private byte[] read() {
@@ -112,7 +99,7 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     private void report(JsonNode outcome) {
-        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter out = out();
         for (JsonNode change : outcome.path("changes")) {
             out.println(change.path("action").asText() + " " + change.path("id").asText());
             change.path("fields")
@@ -126,7 +113,6 @@ final class ImportCommand implements Callable<Integer> {
                 outcome.path("created"),
                 outcome.path("updated"),
                 outcome.path("unchanged"));
-        out.flush();
     }
 
     private static String shown(JsonNode value) {
@@ -137,6 +123,6 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     private void progress(String message) {
-        spec.commandLine().getErr().println(message);
+        err().println(message);
     }
 }

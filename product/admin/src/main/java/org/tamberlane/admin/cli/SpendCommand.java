@@ -6,21 +6,16 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Money;
-import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code tamberlane spend}. */
 @Command(name = "spend", description = "Shows spend by campaign, advertiser, exchange or day.")
-public final class SpendCommand implements Subcommand, Callable<Integer> {
+public final class SpendCommand extends AdminCommand implements Subcommand {
     private static final List<String> SHOWN = List.of(
             "campaign",
             "advertiser",
@@ -34,12 +29,6 @@ public final class SpendCommand implements Subcommand, Callable<Integer> {
             "wins",
             "final");
     private static final Set<String> MONEY = Set.of("budget", "limit", "charged", "held", "written_off");
-
-    @Spec
-    private CommandSpec spec;
-
-    @Mixin
-    private AdminOptions admin;
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: each campaign's current day.")
     private @Nullable String from;
@@ -57,14 +46,12 @@ public final class SpendCommand implements Subcommand, Callable<Integer> {
     private String format = "table";
 
     @Override
-    public Integer call() throws InterruptedException {
-        var client = new AdminClient(admin);
+    protected void run(AdminClient client) throws InterruptedException {
         switch (format) {
             case "table" -> printTable(client);
             case "csv", "jsonl" -> client.print(path(format));
             default -> throw new UserError("--format must be table, csv or jsonl, not " + format);
         }
-        return 0;
     }
 
     private String path(String wireFormat) {
@@ -84,7 +71,7 @@ public final class SpendCommand implements Subcommand, Callable<Integer> {
 
     private void printTable(AdminClient client) throws InterruptedException {
         List<JsonNode> rows = client.getRows(path("jsonl"));
-        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter out = out();
         out.print(rows.isEmpty() ? "No spend to show.\n" : table(rows));
         for (JsonNode refused : client.getRows(AdminClient.path("/v1/refused-notices", "from", from, "to", to))) {
             out.printf(
@@ -93,7 +80,6 @@ public final class SpendCommand implements Subcommand, Callable<Integer> {
                     refused.path("exchange").asText(),
                     refused.path("day").asText());
         }
-        out.flush();
     }
 
     private static String table(List<JsonNode> rows) {

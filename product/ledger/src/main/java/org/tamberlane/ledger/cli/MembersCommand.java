@@ -2,26 +2,16 @@ package org.tamberlane.ledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
-import java.util.concurrent.Callable;
 import org.tamberlane.admin.cli.AdminClient;
-import org.tamberlane.command.AdminOptions;
+import org.tamberlane.admin.cli.AdminCommand;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 @Command(name = "members", description = "Shows each shard's members and leader, as one ledger node sees them.")
-public final class MembersCommand implements Callable<Integer> {
-    @Mixin
-    private AdminOptions options;
-
-    @Spec
-    private CommandSpec spec;
-
+public final class MembersCommand extends AdminCommand {
     @Override
-    public Integer call() throws InterruptedException {
-        JsonNode view = new AdminClient(options).getRows("/v1/ledger/members").getFirst();
-        PrintWriter out = spec.commandLine().getOut();
+    protected void run(AdminClient client) throws InterruptedException {
+        JsonNode view = client.getRows("/v1/ledger/members").getFirst();
+        PrintWriter out = out();
         out.println("As " + view.path("node").asText() + " sees it:");
         for (JsonNode shard : view.path("shards")) {
             out.printf(
@@ -34,7 +24,5 @@ public final class MembersCommand implements Callable<Integer> {
                 out.printf("  %-24s %s%n", member.asText(), answers ? role : "unreachable");
             }
         }
-        out.flush();
-        return 0;
     }
 }
