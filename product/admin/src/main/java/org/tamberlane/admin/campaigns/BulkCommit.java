@@ -1,11 +1,16 @@
 package org.tamberlane.admin.campaigns;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
-import java.util.stream.Gatherers;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.campaigns.BulkPlan.Planned;
@@ -19,12 +24,12 @@ import org.tamberlane.campaign.file.Row;
 final class BulkCommit {
     private static final int BATCH_BYTES = 512 << 10;
     private static final int BATCH_ROWS = 1_000;
-    private static final int BATCHES_IN_FLIGHT = 4;
 
     private final Shards shards;
     private final String actor;
     private final IntConsumer onProgress;
     private final Tally tally = new Tally();
+    private final CommitWindow window = new CommitWindow();
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
     BulkCommit(Shards shards, String actor, IntConsumer onProgress) {
@@ -48,21 +53,36 @@ final class BulkCommit {
                 case NONE -> tally.add(WriteOutcome.Kind.UNCHANGED);
             }
         }
+        List<Row> overtaken = commitInBatches(recalls);
+        overtaken.addAll(commitInBatches(others));
+        return overtaken;
+    }
+
+    private List<Row> commitInBatches(List<Planned> rows) {
         List<Row> overtaken = new ArrayList<>();
-        for (List<Planned> phase : List.of(recalls, others)) {
-            batches(phase).stream()
-                    .gather(Gatherers.mapConcurrent(BATCHES_IN_FLIGHT, this::commitBatch))
-                    .forEachOrdered(rows -> {
-                        overtaken.addAll(rows);
-                        onProgress.accept(tally.rows());
-                    });
+        Queue<Batch> waiting = new ArrayDeque<>(batches(rows));
+        Queue<CompletableFuture<List<Row>>> inFlight = new ArrayDeque<>();
+        // Closing it waits for the batches in flight, so that after a failure the tally is final.
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            while (!waiting.isEmpty() || !inFlight.isEmpty()) {
+                while (!waiting.isEmpty() && inFlight.size() < window.batches()) {
+                    Batch batch = waiting.remove();
+                    inFlight.add(CompletableFuture.supplyAsync(() -> commitBatch(batch), threads));
+                }
+                overtaken.addAll(inFlight.remove().join());
+                onProgress.accept(tally.rows());
+            }
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
         return overtaken;
     }
 
     private List<Row> commitBatch(Batch batch) {
+        long startNanos = System.nanoTime();
         List<WriteOutcome> outcomes = new Editor(batch.shard, actor)
                 .commit(batch.rows.stream().map(Planned::change).toList());
+        window.committedIn(System.nanoTime() - startNanos);
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (Editor.stored(outcomes.get(i))) {

@@ -23,7 +23,8 @@ import org.tamberlane.campaign.json.Json;
 /** Checks every row of a bulk edit against the stored campaigns, and changes nothing. */
 record BulkPlan(Shards shards, Edit.Mode mode) {
     private static final int MAX_LISTED_FAULTS = 1_000;
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    private static final int THREADS =
+            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 1, 4);
 
     sealed interface Checked permits Planned, Fault {}
 

@@ -28,6 +28,10 @@ final class Amounts {
     }
 
     void observe(String cell) {
+        if (isPlain(cell)) {
+            sawPoint |= cell.contains(".");
+            return;
+        }
         String bare = bare(cell);
         boolean point = read(bare, WITH_POINT, '.') != null;
         boolean comma = read(bare, WITH_COMMA, ',') != null;
@@ -37,6 +41,9 @@ final class Amounts {
 
     /** The amount as a plain decimal, or the cell as it is if it is no amount. */
     String plain(String cell, String field) {
+        if (isPlain(cell)) {
+            return cell;
+        }
         String bare = bare(cell);
         String byPoint = read(bare, WITH_POINT, '.');
         String byComma = read(bare, WITH_COMMA, ',');
@@ -56,6 +63,18 @@ final class Amounts {
                 field,
                 "'" + cell + "' could mean " + byPoint + " or " + byComma
                         + "; write it with no thousands separator, and with two or four decimals");
+    }
+
+    /** Most amounts are digits with perhaps a point that can't be a thousands separator, and need no patterns. */
+    private static boolean isPlain(String cell) {
+        int point = cell.indexOf('.');
+        for (int i = 0; i < cell.length(); i++) {
+            if (i != point && (cell.charAt(i) < '0' || cell.charAt(i) > '9')) {
+                return false;
+            }
+        }
+        int decimals = cell.length() - point - 1;
+        return cell.length() <= MAX_LENGTH && (point < 0 || (decimals != 0 && decimals != 3));
     }
 
     private static String bare(String cell) {

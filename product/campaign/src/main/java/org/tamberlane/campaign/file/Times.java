@@ -25,10 +25,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
-/** Reads times as spreadsheets write them. Every spelling is tried, and a cell that two read differently is refused. */
+/** Reads times as spreadsheets write them. A cell that two spellings read differently is refused. */
 final class Times {
+    /** What an export writes. It reads only one way, so no other spelling need be tried. */
+    private static final DateTimeFormatter ISO = withTime("uuuu-M-d");
+
     private static final List<DateTimeFormatter> SPELLINGS = Stream.of(
-                    "uuuu-M-d",
                     "uuuu/M/d",
                     "uuuu.M.d",
                     "M/d/uuuu",
@@ -54,7 +56,11 @@ final class Times {
     static JsonNode read(String cell, String field) {
         String text = Normalizer.normalize(cell, Normalizer.Form.NFKC).replace(" UTC", "Z");
         Set<Temporal> readings = new LinkedHashSet<>();
-        SPELLINGS.forEach(spelling -> parse(text, spelling).ifPresent(readings::add));
+        parse(text, ISO)
+                .ifPresentOrElse(
+                        readings::add,
+                        () -> SPELLINGS.forEach(
+                                spelling -> parse(text, spelling).ifPresent(readings::add)));
         if (readings.size() > 1) {
             throw new InvalidFieldException(
                     field,
