@@ -2,6 +2,7 @@ package org.tamberlane.campaign;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 
 /** An exact amount of US dollars, in whole nano-dollars. */
 public record Money(long nanos) implements Comparable<Money> {
@@ -9,6 +10,7 @@ public record Money(long nanos) implements Comparable<Money> {
 
     private static final int DECIMALS = 9;
     private static final int MAX_TEXT_LENGTH = 64;
+    private static final int LONGEST_FORMAT = "9223372036.854775807".length();
 
     /**
      * Reads a decimal number of dollars, such as {@code 2.50}.
@@ -41,7 +43,24 @@ public record Money(long nanos) implements Comparable<Money> {
 
     /** Dollars with two to nine decimals, as few as are exact. */
     public static String format(long nanos) {
-        return trim(BigDecimal.valueOf(nanos, DECIMALS).toPlainString());
+        if (nanos < 0) {
+            return format(BigInteger.valueOf(nanos));
+        }
+        // Exports hold millions of amounts, and this is several times faster than BigDecimal.
+        int decimals = DECIMALS;
+        long digits = nanos;
+        for (; decimals > 2 && digits % 10 == 0; decimals--) {
+            digits /= 10;
+        }
+        byte[] text = new byte[LONGEST_FORMAT];
+        int start = text.length;
+        for (int place = -decimals; place <= 0 || digits > 0; place++, digits /= 10) {
+            if (place == 0) {
+                text[--start] = '.';
+            }
+            text[--start] = (byte) ('0' + digits % 10);
+        }
+        return new String(text, start, text.length - start, StandardCharsets.US_ASCII);
     }
 
     /** As {@link #format(long)}, for a sum over many campaigns, which can overflow a {@code long}. */

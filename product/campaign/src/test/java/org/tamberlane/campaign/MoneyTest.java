@@ -28,6 +28,7 @@ class MoneyTest {
     @Property(seed = "1")
     void everyAmountSurvivesItsText(@ForAll long nanos) {
         assertThat(Money.parse(Money.format(nanos)).nanos()).isEqualTo(nanos);
+        assertThat(Money.format(nanos)).isEqualTo(Money.format(BigInteger.valueOf(nanos)));
     }
 
     @Test

@@ -1,10 +1,7 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -14,13 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
-import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
-import org.tamberlane.campaign.file.CampaignCells;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 
@@ -92,18 +87,20 @@ public record CampaignRoutes(Shards shards) {
                 ? call.query().integer("limit", Integer.MAX_VALUE, Integer.MAX_VALUE)
                 : call.query().integer("limit", DEFAULT_PAGE, MAX_PAGE);
         shards.catchUp();
-        Stream<Campaign> campaigns = shards.scan(
+        Stream<PackedCampaign> campaigns = shards.scan(
                         call.query().text("after").orElse(""),
-                        (reports, id) -> reports.campaign(id).orElseThrow())
+                        (reports, id) -> reports.packedCampaign(id).orElseThrow())
                 .filter(campaign ->
-                        advertiser.map(campaign.advertiser()::equals).orElse(true))
-                .filter(campaign -> status.map(campaign.status()::equals).orElse(true));
+                        advertiser.map(campaign.outline().advertiser()::equals).orElse(true))
+                .filter(campaign ->
+                        status.map(campaign.outline().status()::equals).orElse(true));
         if (format.isEmpty()) {
-            sendPage(call, campaigns.limit(limit + 1L).toList(), limit);
-        } else if (format.get() == Table.Format.CSV) {
-            sendCsv(call, campaigns.limit(limit).iterator());
+            sendPage(
+                    call,
+                    campaigns.limit(limit + 1L).map(PackedCampaign::unpack).toList(),
+                    limit);
         } else {
-            sendLines(call, campaigns.limit(limit).iterator());
+            CampaignExport.send(campaigns.limit(limit), format.get(), call.reply());
         }
     }
 
@@ -118,23 +115,5 @@ public record CampaignRoutes(Shards shards) {
                 "next",
                 pageAndOneMore.size() > limit ? pageAndOneMore.get(limit - 1).id() : null);
         call.reply().json(200, page);
-    }
-
-    private static void sendCsv(Call call, Iterator<Campaign> campaigns) throws IOException {
-        Table table = call.table(CampaignCells.HEADINGS);
-        while (campaigns.hasNext()) {
-            for (String cell : CampaignCells.of(campaigns.next())) {
-                table.text(cell);
-            }
-        }
-        table.finish();
-    }
-
-    private static void sendLines(Call call, Iterator<Campaign> campaigns) throws IOException {
-        OutputStream out = new BufferedOutputStream(call.reply().stream(Table.Format.JSONL.contentType()));
-        while (campaigns.hasNext()) {
-            out.write(Reply.line(CampaignJson.write(campaigns.next())));
-        }
-        out.flush();
     }
 }

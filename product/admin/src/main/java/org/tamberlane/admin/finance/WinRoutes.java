@@ -1,6 +1,7 @@
 package org.tamberlane.admin.finance;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.WinRow;
@@ -19,6 +21,7 @@ import org.tamberlane.books.WinRow;
  */
 public record WinRoutes(Shards shards) {
     private static final String CURSOR_FORMAT = "w1_";
+    private static final int BATCH_ROWS = 1_000;
 
     public List<Route> routes() {
         return List.of(
@@ -32,7 +35,9 @@ public record WinRoutes(Shards shards) {
                 .orElseGet(() -> new long[shards.all().size()]);
         shards.catchUp();
         Table.Format format = call.format().orElse(Table.Format.JSONL);
-        var download = new WinDownload(format, call.reply().stream(format.contentType()));
+        OutputStream out = call.reply().stream(format.contentType());
+        new Table(format, WinPrinter.COLUMNS, out).headings().finish();
+        var download = new Download<>(out, BATCH_ROWS, new WinPrinter(format));
         for (int i = 0; i < nextRows.length; i++) {
             Shard shard = shards.all().get(i);
             if (!call.query()
@@ -47,7 +52,7 @@ public record WinRoutes(Shards shards) {
             shard.scanWins(nextRows[i], (row, win) -> {
                 nextRows[index] = row + 1;
                 if (wanted.test(win)) {
-                    download.add(win, before + (row + 1) + after);
+                    download.add(new WinPrinter.Line(win, before + (row + 1) + after));
                 }
             });
         }

@@ -1,0 +1,100 @@
+package org.tamberlane.admin.http;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Sends many rows in order. Other threads turn batches of them into text and send that, while the caller reads on. The
+ * caller waits when a few batches are unsent, so a slow client holds little memory.
+ */
+public final class Download<T> {
+    private static final int MOST_BATCHES_UNSENT =
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4);
+
+    /** Writes one batch. It is called on several threads at once. */
+    public interface Printer<T> {
+        void print(List<T> rows, OutputStream text) throws IOException;
+    }
+
+    private record Batch(ByteArrayOutputStream text, CompletableFuture<?> sent) {}
+
+    private final OutputStream out;
+    private final int batchRows;
+    private final Printer<T> printer;
+    private final Queue<Batch> unsent = new ArrayDeque<>();
+    private CompletableFuture<?> lastSent = CompletableFuture.completedFuture(true);
+    private List<T> rows = new ArrayList<>();
+
+    public Download(OutputStream out, int batchRows, Printer<T> printer) {
+        this.out = out;
+        this.batchRows = batchRows;
+        this.printer = printer;
+    }
+
+    public void add(T row) throws IOException {
+        rows.add(row);
+        if (rows.size() == batchRows) {
+            handOver();
+        }
+    }
+
+    /** Returns once every row is sent. */
+    public void finish() throws IOException {
+        handOver();
+        await(lastSent);
+    }
+
+    private void handOver() throws IOException {
+        List<T> full = rows;
+        rows = new ArrayList<>(batchRows);
+        ByteArrayOutputStream text = emptyText();
+        lastSent = CompletableFuture.runAsync(() -> print(full, text), Thread::startVirtualThread)
+                .runAfterBothAsync(lastSent, () -> send(text), Thread::startVirtualThread);
+        unsent.add(new Batch(text, lastSent));
+    }
+
+    private ByteArrayOutputStream emptyText() throws IOException {
+        if (unsent.size() < MOST_BATCHES_UNSENT) {
+            return new ByteArrayOutputStream();
+        }
+        Batch oldest = unsent.remove();
+        await(oldest.sent());
+        oldest.text().reset();
+        return oldest.text();
+    }
+
+    private void print(List<T> batch, OutputStream text) {
+        try {
+            printer.print(batch, text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void send(ByteArrayOutputStream text) {
+        try {
+            text.writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void await(CompletableFuture<?> sent) throws IOException {
+        try {
+            sent.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException clientLeft) {
+                throw clientLeft.getCause();
+            }
+            throw e;
+        }
+    }
+}
