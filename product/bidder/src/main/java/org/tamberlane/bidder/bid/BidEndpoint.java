@@ -36,7 +36,7 @@ public final class BidEndpoint {
                 || responder.backlogNanos(startNanos)
                         > exchange.budgetNanos(exchange.auction().defaultTmaxMillis()) / 2) {
             decline(Decline.OVERLOAD, responder, meters);
-        } else if (read(request, meters)) {
+        } else if (read(request, exchange, meters)) {
             auction(responder, exchange, urls, meters);
         } else {
             meters.countMalformed();
@@ -45,10 +45,14 @@ public final class BidEndpoint {
         meters.observe(responder.arrivalNanos(), System.nanoTime());
     }
 
-    private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
+    private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
+            return auctioneer.read(
+                    body.array(),
+                    body.arrayOffset() + body.position(),
+                    body.remaining(),
+                    exchange.name().hashCode());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;

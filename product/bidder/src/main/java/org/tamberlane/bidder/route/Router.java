@@ -1,5 +1,8 @@
 package org.tamberlane.bidder.route;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +30,22 @@ public final class Router implements RequestHandler {
     private static final Answer WRONG_KEY = Answer.error(401, "the key is missing or wrong");
     private static final Answer ONLY_POST = Answer.methodNotAllowed("POST");
     private static final Answer ONLY_GET_OR_POST = Answer.methodNotAllowed("GET, POST");
+    private static final int MOST_KNOWN_ROUTES = 32;
+
+    /** What a bid request's target says. An exchange sends the same one each time, so it is worked out once. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record BidRoute(byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters) {
+        boolean admits(Request request) {
+            return hasKey || exchange.hasKeyHeader(request);
+        }
+    }
 
     private final Supplier<Settings> latestSettings;
     private final BidEndpoint bids;
     private final List<NoticeDesk> desksByShard;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
+    private final List<BidRoute> knownRoutes = new ArrayList<>();
     private Settings settings;
     private NoticeUrls urls;
 
@@ -52,26 +65,47 @@ public final class Router implements RequestHandler {
         if (latestSettings.get() != settings) {
             settings = latestSettings.get();
             urls = new NoticeUrls(settings);
+            knownRoutes.clear();
+        }
+        for (int i = 0; i < knownRoutes.size(); i++) {
+            if (request.hasTarget(knownRoutes.get(i).target)) {
+                bid(knownRoutes.get(i), request, responder);
+                return;
+            }
         }
         Target target = Target.parse(request.target());
         switch (target.kind()) {
-            case "bid" -> bid(target, request, responder);
+            case "bid" -> bidOnNewRoute(target, request, responder);
             case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(target, request, responder);
             default -> responder.send(NOT_FOUND);
         }
     }
 
-    private void bid(Target target, Request request, Responder responder) throws RefusedException {
+    private void bidOnNewRoute(Target target, Request request, Responder responder) throws RefusedException {
         Exchange exchange = settings.exchangesByName().get(target.name());
         if (exchange == null) {
             responder.send(NO_SUCH_EXCHANGE);
-        } else if (!exchange.admits(target.parameter("key"), request)) {
-            metersFor(exchange.name()).countUnauthorized();
+            return;
+        }
+        var route = new BidRoute(
+                request.target().getBytes(ISO_8859_1),
+                exchange,
+                exchange.isUrlKey(target.parameter("key")),
+                metersFor(exchange.name()));
+        if (knownRoutes.size() < MOST_KNOWN_ROUTES && route.admits(request)) {
+            knownRoutes.add(route);
+        }
+        bid(route, request, responder);
+    }
+
+    private void bid(BidRoute route, Request request, Responder responder) throws RefusedException {
+        if (!route.admits(request)) {
+            route.meters.countUnauthorized();
             responder.send(WRONG_KEY);
         } else if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bids.handle(request, responder, exchange, urls, metersFor(exchange.name()));
+            bids.handle(request, responder, route.exchange, urls, route.meters);
         }
     }
 

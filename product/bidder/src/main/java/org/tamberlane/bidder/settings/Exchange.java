@@ -71,12 +71,14 @@ public final class Exchange {
         return tmaxMillis * 1_000_000L - allowanceNanos;
     }
 
-    /** Whether the request has one of this exchange's keys: in its URL, its key header, or as a bearer token. */
-    public boolean admits(@Nullable String urlKey, Request request) {
-        return isKey(urlKey)
-                || (urlKey != null && isKey(percentDecoded(urlKey)))
-                || isKey(request.header(keyHeader))
-                || isKey(bearerToken(request.header("authorization")));
+    /** Whether this, from a URL, is one of the exchange's keys. */
+    public boolean isUrlKey(@Nullable String offered) {
+        return isKey(offered) || (offered != null && isKey(percentDecoded(offered)));
+    }
+
+    /** Whether the request has one of the exchange's keys in its key header, or as a bearer token. */
+    public boolean hasKeyHeader(Request request) {
+        return isKey(request.header(keyHeader)) || isKey(bearerToken(request.header("authorization")));
     }
 
     private boolean isKey(@Nullable String offered) {

@@ -44,6 +44,19 @@ public final class Request {
         return new String(bytes, start + head.targetStart, head.targetEnd - head.targetStart, ISO_8859_1);
     }
 
+    /** Takes the same time wherever they differ, since a target may hold a key. */
+    public boolean hasTarget(byte[] target) {
+        if (head.targetEnd - head.targetStart != target.length) {
+            return false;
+        }
+        int from = start + head.targetStart;
+        int differences = 0;
+        for (int i = 0; i < target.length; i++) {
+            differences |= bytes[from + i] ^ target[i];
+        }
+        return differences == 0;
+    }
+
     /** The first value of a header. */
     public @Nullable String header(String lowerCaseName) {
         int line = Ascii.indexOf(bytes, start + head.targetEnd, bodyStart, '\n') + 1;

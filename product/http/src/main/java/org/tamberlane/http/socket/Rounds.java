@@ -10,7 +10,7 @@ import java.util.List;
  * the answers. Each step's code, the kernel's included, then stays in the processor's caches for a whole round.
  */
 public final class Rounds {
-    private static final int MOST_SOCKETS = Integer.getInteger("round", 32);
+    private static final int MOST_SOCKETS = 32;
     private static final int READ_BYTES = 64 * 1024;
 
     private final List<DirectSocket> readable = new ArrayList<>();
