@@ -61,6 +61,26 @@ class LeasingTest {
     }
 
     @Test
+    void missesThatBringNoMoneyAreCountedForOnlyASecond() {
+        rig.grants = false;
+        while (rig.bid()) {
+            rig.run(200); // Until the broker's stock is gone too.
+        }
+        rig.run(200);
+        assertThat(rig.bid()).isFalse();
+        rig.run(1_000);
+        assertThat(rig.wallet.permit().isWorthTrying(0)).isTrue();
+        assertThat(rig.bid()).isFalse();
+        rig.run(200);
+        assertThat(rig.wallet.permit().isWorthTrying(0)).isFalse();
+
+        rig.grants = true;
+        rig.leases.values().forEach(lease -> lease.accounts().forEach(each -> rig.reported(lease, each, 0, 0)));
+        rig.run(1_000);
+        assertThat(rig.bid()).isTrue();
+    }
+
+    @Test
     void anOutdatedDefinitionGetsNoMoney() {
         assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNull();
     }

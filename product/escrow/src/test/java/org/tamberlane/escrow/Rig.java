@@ -33,6 +33,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     /** A monotonic clock may start anywhere. */
     long nowNanos = -9_000 * Terms.NANOS_PER_MILLI;
 
+    boolean grants = true;
     long usedNanos;
     long usedStampMillis;
 
@@ -127,7 +128,9 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     public void reported(Lease<Account> lease, Account account, long newlyUsedNanos, long newlyReturnedNanos) {
         usedNanos += newlyUsedNanos;
         usedStampMillis = Math.max(usedStampMillis, newlyUsedNanos > 0 ? account.usedStampMillis : 0);
-        if (account.unmetNanos() > 0 && account.generation == listings.get(0).generation()) {
+        if (grants
+                && account.unmetNanos() > 0
+                && account.generation == listings.get(0).generation()) {
             lease.grant(account, account.unmetNanos());
         }
     }
@@ -136,7 +139,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     public void defined(List<Definition> definitions) {}
 
     @Override
-    public void funded(int campaign) {}
+    public void worthTrying(int campaign) {}
 
     private void answer(String broker, Message message) {
         if (message instanceof Message.Open open) {

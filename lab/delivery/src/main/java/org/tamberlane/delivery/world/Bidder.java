@@ -36,7 +36,7 @@ final class Bidder implements Wallet.Listener {
         long revision = revisions.applyAsLong(campaign);
         Slice slice = revision <= newestRevision ? permit.reserve(campaign, revision, priceNanos) : null;
         if (slice == null) {
-            worthTrying.set(campaign, permit.isFunded(campaign));
+            worthTrying.set(campaign, permit.isWorthTrying(campaign));
             return null;
         }
         slice.commit(priceNanos);
@@ -64,7 +64,7 @@ final class Bidder implements Wallet.Listener {
     }
 
     @Override
-    public void funded(int campaign) {
+    public void worthTrying(int campaign) {
         worthTrying.set(campaign);
     }
 }

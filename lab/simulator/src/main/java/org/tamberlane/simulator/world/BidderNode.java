@@ -194,7 +194,7 @@ public final class BidderNode extends Node {
         }
 
         @Override
-        public void funded(int campaign) {
+        public void worthTrying(int campaign) {
             // Only a shortcut for matching: here every bid asks the wallet.
         }
     }

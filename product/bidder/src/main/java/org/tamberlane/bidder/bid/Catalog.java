@@ -52,7 +52,7 @@ public final class Catalog {
             }
 
             @Override
-            public void funded(int campaign) {
+            public void worthTrying(int campaign) {
                 markFunded(slot(shard, campaign));
             }
         };

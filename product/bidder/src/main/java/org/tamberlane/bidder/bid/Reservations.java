@@ -109,10 +109,10 @@ final class Reservations implements Buyer<Listed> {
         }
         Slice slice = permit.reserve(campaign.number(), campaign.revision(), bid.costNanos());
         if (slice == null) {
-            if (!permit.isFunded(campaign.number())) {
+            if (!permit.isWorthTrying(campaign.number())) {
                 Wallet wallet = parts.wallets().get(campaign.shard());
                 parts.catalog()
-                        .unmarkUnless(campaign.slot(), () -> wallet.permit().isFunded(campaign.number()));
+                        .unmarkUnless(campaign.slot(), () -> wallet.permit().isWorthTrying(campaign.number()));
             }
             return false;
         }

@@ -69,7 +69,7 @@ public final class Rehearsal {
                 sockets.add(new Socket(
                         listener.address().getAddress(), listener.address().getPort()));
             }
-            while (!money.wallet().permit().isFunded(0) && !enough.getAsBoolean()) {
+            while (!money.wallet().permit().isWorthTrying(0) && !enough.getAsBoolean()) {
                 LockSupport.parkNanos(1_000_000);
                 money.step(Stops.NONE);
             }

@@ -58,7 +58,8 @@ class RouterTest {
     void fund() throws Exception {
         stepUntil(
                 Stops.NONE,
-                () -> money.wallet().permit().isFunded(0) && catalog.index().size() == 1);
+                () -> money.wallet().permit().isWorthTrying(0)
+                        && catalog.index().size() == 1);
         // The first request loads classes, which could use up a permit on a slow machine.
         post(URL, "", BODY, new Client().refusingBids());
         renew(Stops.NONE);
@@ -72,8 +73,13 @@ class RouterTest {
         for (String header : List.of("x-api-KEY: new-key\r\n", "Authorization: Bearer new-key\r\n")) {
             assertThat(post("/bid/x", header, "{", new Client()).status).isEqualTo(400);
         }
-        for (String url :
-                List.of("/bid/x", "/bid/x?key=", "/bid/x?key=new-ke", "/bid/x?monkey=new-key", "/bid/x?key=%")) {
+        for (String url : List.of(
+                "/bid/x",
+                "/bid/x?key=",
+                "/bid/x?key=new-ke",
+                "/bid/x?monkey=new-key",
+                "/bid/x?key=%",
+                "/bid/x?key=old+kez")) {
             assertThat(post(url, "", BODY, new Client()).status).isEqualTo(401);
         }
         settings = settings("new-key");

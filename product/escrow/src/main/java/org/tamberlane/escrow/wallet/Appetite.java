@@ -17,6 +17,9 @@ final class Appetite {
 
     private static final int SCARCE_MISSES_TO_COUNT = 4;
 
+    /** Misses that have brought no money for this long have said all that they can. */
+    private static final long UNPAID_COUNT_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
+
     /** How much larger than seen the demand is taken to be, when there were too many misses to count. */
     private static final int UNCOUNTED_FACTOR = 8;
 
@@ -33,6 +36,8 @@ final class Appetite {
 
     private final RecentUse demand = new RecentUse();
     private boolean matched;
+    private boolean unpaid;
+    private long unpaidSinceNanos;
     private long quietSinceNanos;
     private long usualGapNanos;
     private long largeBidNanos;
@@ -53,6 +58,7 @@ final class Appetite {
 
     /** Called before the grant is deposited. */
     void onGrant(Slice slice, long nowNanos) {
+        unpaid = false;
         if (matched && !slice.isWorthTrying()) {
             // It has been blind to matches since it ran dry.
             quietSinceNanos = nowNanos;
@@ -102,6 +108,12 @@ final class Appetite {
             matched = true;
             boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses();
             demand.add(lostCount ? UNCOUNTED_FACTOR * seen : seen, nowNanos);
+        }
+        if (misses > 0 && !unpaid) {
+            unpaid = true;
+            unpaidSinceNanos = nowNanos;
+        } else if (misses > 0 && nowNanos - unpaidSinceNanos > UNPAID_COUNT_NANOS) {
+            slice.countMisses(0);
         }
         long largeMiss = slice.collectLargeMiss();
         if (largeMiss > 0 && largeMiss <= LARGEST_BIDS * bid) {

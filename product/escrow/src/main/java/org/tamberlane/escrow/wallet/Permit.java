@@ -41,8 +41,11 @@ public final class Permit {
         return slice != null && slice.listing().revision() == revision && slice.reserve(nanos) ? slice : null;
     }
 
-    /** If not, the caller may pass over the campaign until the wallet's listener names it again. */
-    public boolean isFunded(int campaign) {
+    /**
+     * Whether the campaign has money, or counts the requests that it misses. If neither, the caller may pass over it
+     * until the wallet's listener names it again.
+     */
+    public boolean isWorthTrying(int campaign) {
         Slice slice = slice(campaign);
         return slice != null && slice.isWorthTrying();
     }

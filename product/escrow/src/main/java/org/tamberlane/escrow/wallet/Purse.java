@@ -26,17 +26,17 @@ final class Purse extends Holder<Slice> {
     /** The broker is shutting down, or its link has broken. */
     boolean brokerIsLeaving;
 
-    private final IntConsumer onFunded;
+    private final IntConsumer onWorthTrying;
     private final Queue<Slice> touchedSlices = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Review> reviews = new ArrayDeque<>();
     private AtomicReferenceArray<@Nullable Slice> sliceByCampaign = new AtomicReferenceArray<>(0);
     private @Nullable Slice lastRecalled;
     private boolean closing;
 
-    Purse(int shard, long lease, String broker, IntConsumer onFunded, long nowNanos) {
+    Purse(int shard, long lease, String broker, IntConsumer onWorthTrying, long nowNanos) {
         super(shard, lease, MOST_REPORTS, nowNanos);
         this.broker = broker;
-        this.onFunded = onFunded;
+        this.onWorthTrying = onWorthTrying;
         this.openedNanos = nowNanos;
     }
 
@@ -79,9 +79,9 @@ final class Purse extends Holder<Slice> {
         return closing;
     }
 
-    void announceFunded() {
+    void announceWorthTrying() {
         for (Slice slice : accounts()) {
-            announceIfFunded(slice);
+            announceIfWorthTrying(slice);
         }
     }
 
@@ -142,12 +142,12 @@ final class Purse extends Holder<Slice> {
             slice.underReview = true;
             reviews.addLast(new Review(slice, nowNanos + REVIEW_NANOS));
         }
-        announceIfFunded(slice);
+        announceIfWorthTrying(slice);
     }
 
-    private void announceIfFunded(Slice slice) {
+    private void announceIfWorthTrying(Slice slice) {
         if (!slice.isRecalled() && slice.isWorthTrying()) {
-            onFunded.accept(slice.campaign);
+            onWorthTrying.accept(slice.campaign);
         }
     }
 

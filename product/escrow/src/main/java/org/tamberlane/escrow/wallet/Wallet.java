@@ -30,8 +30,8 @@ public final class Wallet {
         /** New definitions, oldest first. Each replaces its campaign's last. */
         void defined(List<Definition> definitions);
 
-        /** A campaign has money under the latest permit. It may have had some before. */
-        void funded(int campaign);
+        /** A campaign is worth trying under the latest permit. It may have been so before. */
+        void worthTrying(int campaign);
     }
 
     private static final long SILENCE_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
@@ -154,7 +154,7 @@ public final class Wallet {
 
     private void open(String broker, long lease, long nowNanos) {
         openNonce = random.nextLong();
-        var purse = new Purse(shard, lease, broker, listener::funded, nowNanos);
+        var purse = new Purse(shard, lease, broker, listener::worthTrying, nowNanos);
         listings.all().forEach(listing -> purse.list(listing, nowNanos));
         if (current != null) {
             purse.inherit(current, nowNanos);
@@ -195,7 +195,7 @@ public final class Wallet {
         } else if (next.permit().isValid(nowNanos)
                 && (!permit.isValid(nowNanos) || nowNanos - next.openedNanos >= FILL_NANOS)) {
             permit = next.permit();
-            next.announceFunded();
+            next.announceWorthTrying();
             if (current != null) {
                 current.close(nowNanos);
             }
