@@ -20,7 +20,7 @@ public final class Candidates<T> {
     private final SplittableRandom random;
     private final ImpKeys imp = new ImpKeys();
 
-    /** For each list with a candidate left, that candidate's price with the list's number as the slot, inverted. */
+    /** The unread rest of each list: its highest price, with the list's number as the slot, inverted. */
     private final LongHeapPriorityQueue heads = new LongHeapPriorityQueue();
 
     /** Those at the current price that have not been handed out: the layer in the high half, the ordinal in the low. */
@@ -37,6 +37,7 @@ public final class Candidates<T> {
     private Layer<T>[] layers = CampaignIndex.<T>empty().layers;
     private long[] fundedSlots = {};
     private long lowestRank;
+    private long tiedPrice;
 
     /** Keeps the compiler from dropping reads that are made only to fetch their memory. */
     @SuppressWarnings("UnusedVariable")
@@ -67,7 +68,7 @@ public final class Candidates<T> {
         tied.clear();
         findLists();
         for (int list = 0; list < listCount; list++) {
-            advance(list);
+            queue(list, layers[layerNumbers[list]].postings.price(positions[list]));
         }
     }
 
@@ -139,43 +140,55 @@ public final class Candidates<T> {
         fetched = sum;
     }
 
-    /** Moves a list on to its next candidate, and queues it at that one's price. */
-    private void advance(int list) {
+    private void queue(int list, long price) {
+        if (price >= lowestRank) {
+            heads.enqueue(~(price | list));
+        }
+    }
+
+    /** The highest price that the queued lists may hold. */
+    private long queuedPrice() {
+        return heads.isEmpty() ? -1 : Rank.price(~heads.firstLong());
+    }
+
+    private boolean gatherNextPrice() {
+        while (!heads.isEmpty() && (tied.isEmpty() || queuedPrice() == tiedPrice)) {
+            gather(Rank.slot(~heads.dequeueLong()));
+        }
+        if (tied.size() > 1) { // A campaign filed under two of the imp's keys must not get two chances in the draw.
+            tied.size(KeySet.sortDistinct(tied.elements(), 0, tied.size()));
+        }
+        return !tied.isEmpty();
+    }
+
+    /** Reads a list for as long as no other can hold a dearer candidate, takes its dearest, and queues the rest. */
+    private void gather(int list) {
         Layer<T> layer = layers[layerNumbers[list]];
         Postings postings = layer.postings;
         int tag = Postings.tag(keys[list]);
         int end = postings.end(keys[list]);
-        for (int at = positions[list]; (at = postings.nextFunded(at, end, tag, fundedSlots)) < end; at++) {
-            if (postings.price(at) < lowestRank) {
-                return;
+        long least = tied.isEmpty() ? Math.max(queuedPrice(), lowestRank) : tiedPrice;
+        int at = positions[list];
+        while (at < end && postings.price(at) >= least) {
+            at = postings.nextFunded(at, end, tag, fundedSlots);
+            if (at == end || postings.price(at) < least) {
+                break;
             }
             if (mayMatch(layer, at)) {
-                positions[list] = at;
-                heads.enqueue(~(postings.price(at) | list));
-                return;
+                tiedPrice = postings.price(at);
+                least = tiedPrice;
+                tied.add((long) layerNumbers[list] << Integer.SIZE | postings.ordinal(at));
             }
+            at++;
+        }
+        if (at < end) {
+            positions[list] = at;
+            queue(list, postings.price(at));
         }
     }
 
     private boolean mayMatch(Layer<T> layer, int posting) {
         return imp.mayMatch(layer, posting) && !layer.isReplaced(layer.postings.slot(posting));
-    }
-
-    private boolean gatherNextPrice() {
-        if (heads.isEmpty()) {
-            return false;
-        }
-        long price = Rank.price(~heads.firstLong());
-        do {
-            int list = Rank.slot(~heads.dequeueLong());
-            int layer = layerNumbers[list];
-            tied.add((long) layer << Integer.SIZE | layers[layer].postings.ordinal(positions[list]++));
-            advance(list);
-        } while (!heads.isEmpty() && Rank.price(~heads.firstLong()) == price);
-        if (tied.size() > 1) { // A campaign filed under two of the imp's keys must not get two chances in the draw.
-            tied.size(KeySet.sortDistinct(tied.elements(), 0, tied.size()));
-        }
-        return true;
     }
 
     private boolean advanceSample() {
