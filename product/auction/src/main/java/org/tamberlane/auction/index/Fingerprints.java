@@ -28,9 +28,9 @@ final class Fingerprints {
     }
 
     /** Forgets the keys marked before. */
-    void mark(long[] keys, int count) {
+    void mark(long[] keys, int from, int to) {
         Arrays.fill(marked, 0);
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             int hash = (int) keys[i] & MASK;
             marked[hash / Long.SIZE] |= 1L << hash;
         }
