@@ -38,13 +38,9 @@ public final class CampaignIndex<T> {
     /** The largest first. */
     final Layer<T>[] layers;
 
-    /** Those of all the layers. */
-    final int anchorSorts;
-
     @SuppressWarnings("unchecked")
     private CampaignIndex(List<Layer<T>> layers) {
         this.layers = (Layer<T>[]) layers.toArray(new Layer<?>[0]);
-        anchorSorts = layers.stream().mapToInt(layer -> layer.anchorSorts).reduce(0, (a, b) -> a | b);
     }
 
     public static <T> CampaignIndex<T> empty() {

@@ -63,7 +63,7 @@ public final class Candidates<T> {
         this.layers = index.layers;
         this.fundedSlots = fundedSlots;
         lowestRank = Rank.lowest(opportunity.lowestFloorCpmNanos());
-        imp.read(opportunity, index.anchorSorts);
+        imp.read(opportunity);
         heads.clear();
         tied.clear();
         findLists();

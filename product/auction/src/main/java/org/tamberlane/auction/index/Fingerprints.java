@@ -28,9 +28,9 @@ final class Fingerprints {
     }
 
     /** Forgets the keys marked before. */
-    void mark(long[] keys, int from, int to) {
+    void mark(long[] keys, int count) {
         Arrays.fill(marked, 0);
-        for (int i = from; i < to; i++) {
+        for (int i = 0; i < count; i++) {
             int hash = (int) keys[i] & MASK;
             marked[hash / Long.SIZE] |= 1L << hash;
         }

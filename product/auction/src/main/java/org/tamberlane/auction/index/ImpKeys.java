@@ -1,37 +1,56 @@
 package org.tamberlane.auction.index;
 
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
-import org.tamberlane.auction.rules.Audience;
+import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.rules.Opportunity;
 
 /** An imp as the index sees it: the keys to look up, and the tests on a posting. Reused by one thread. */
 final class ImpKeys {
-    private static final int ALL_SORTS = (1 << (IndexedCampaign.PAIRS + 1)) - 1;
-
     private final Fingerprints fingerprints = new Fingerprints();
     private long[] keys = new long[32];
     private int count;
 
-    private @Nullable Opportunity opportunity;
+    /** In a private auction only the deals, which come first, are looked up. */
+    private int countToLookUp;
+
+    /** Pairs come last, and no fingerprint is of one. */
+    private int countBeforePairs;
+
     private boolean fingerprintsMarked;
     private long signature;
 
-    /** Gathers only the keys of these sorts, as no campaign is filed under the others. */
-    void read(Opportunity next, int anchorSorts) {
-        opportunity = next;
-        signature = Signature.of(next.imp, next.request.context);
+    void read(Opportunity opportunity) {
+        Context context = opportunity.request.context;
+        Place place = context.place();
+        signature = Signature.of(opportunity.imp, context);
         fingerprintsMarked = false;
         count = 0;
-        add(next, next.hasOpenAuction() ? anchorSorts : anchorSorts & 1 << Audience.DEALS);
+        for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
+            add(opportunity.marketplace.deals.get(i).key);
+        }
+        int dealCount = count;
+        add(context.properties);
+        add(context.segments);
+        add(place.city);
+        add(place.regions);
+        add(context.categories);
+        add(place.country);
+        add(context.operatingSystem);
+        add(IndexedCampaign.EVERYTHING);
+        countBeforePairs = count;
+        for (int p = 0; p < context.properties.size(); p++) {
+            for (int s = 0; s < context.segments.size(); s++) {
+                add(IndexedCampaign.pair(context.properties.get(p), context.segments.get(s)));
+            }
+        }
+        countToLookUp = opportunity.hasOpenAuction() ? count : dealCount;
     }
 
     int count() {
-        return count;
+        return countToLookUp;
     }
 
     long get(int index) {
@@ -47,44 +66,10 @@ final class ImpKeys {
             return true;
         }
         if (!fingerprintsMarked) {
-            int lookedUp = count;
-            add(Objects.requireNonNull(opportunity), ~(1 << IndexedCampaign.PAIRS));
-            fingerprints.mark(keys, lookedUp, count);
-            count = lookedUp;
+            fingerprints.mark(keys, countBeforePairs);
             fingerprintsMarked = true;
         }
         return fingerprints.anyMarked(layer.fingerprints(layer.postings.ordinal(posting)));
-    }
-
-    private void add(Opportunity source, int sorts) {
-        Context context = source.request.context;
-        for (int left = sorts & ALL_SORTS; left != 0; left &= left - 1) {
-            switch (Integer.numberOfTrailingZeros(left)) {
-                case Audience.DEALS -> {
-                    for (int i = 0; i < source.marketplace.deals.size(); i++) {
-                        add(source.marketplace.deals.get(i).key);
-                    }
-                }
-                case Audience.PROPERTIES -> add(context.properties);
-                case Audience.SEGMENTS -> add(context.segments);
-                case Audience.CITIES -> add(context.place().city);
-                case Audience.REGIONS -> add(context.place().regions);
-                case Audience.CATEGORIES -> add(context.categories);
-                case Audience.COUNTRIES -> add(context.place().country);
-                case Audience.OPERATING_SYSTEMS -> add(context.operatingSystem);
-                case IndexedCampaign.UNTARGETED -> add(IndexedCampaign.EVERYTHING);
-                default -> addPairs(context.properties, context.segments);
-            }
-        }
-    }
-
-    private void addPairs(KeySet properties, KeySet segments) {
-        segments.removeRepeatsIfLong();
-        for (int p = 0; p < properties.size(); p++) {
-            for (int s = 0; s < segments.size(); s++) {
-                add(IndexedCampaign.pair(properties.get(p), segments.get(s)));
-            }
-        }
     }
 
     private void add(KeySet set) {

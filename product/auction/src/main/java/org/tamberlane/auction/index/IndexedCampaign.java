@@ -14,9 +14,6 @@ public final class IndexedCampaign<T> {
     /** The anchor of campaigns that have no list to be filed under. */
     static final long EVERYTHING = 0x9E3779B97F4A7C15L;
 
-    static final int UNTARGETED = Audience.OPERATING_SYSTEMS + 1;
-    static final int PAIRS = UNTARGETED + 1;
-
     /** A campaign with more combinations of property and segment than this is filed under its properties alone. */
     private static final int MAX_PAIRS = 64;
 
@@ -29,9 +26,6 @@ public final class IndexedCampaign<T> {
     final long fingerprints;
     final int anchorCount;
 
-    /** Which of the {@link Audience}'s lists its anchors come from, or one of the two sorts above. */
-    final int anchorSort;
-
     // Where the lists that make its anchors start in its rules.
     private final int anchorList;
     private final int pairedList;
@@ -43,13 +37,12 @@ public final class IndexedCampaign<T> {
         rules = new CampaignRules(offer, scratch);
         rank = Rank.of(offer.bidCpm().nanos(), slot);
         int narrowest = Audience.DEALS;
-        while (narrowest < UNTARGETED && rules.find(narrowest) == NONE) {
+        while (narrowest <= Audience.OPERATING_SYSTEMS && rules.find(narrowest) == NONE) {
             narrowest++;
         }
-        anchorList = narrowest < UNTARGETED ? rules.find(narrowest) : NONE;
+        anchorList = narrowest <= Audience.OPERATING_SYSTEMS ? rules.find(narrowest) : NONE;
         int segments = narrowest == Audience.PROPERTIES ? rules.find(Audience.SEGMENTS) : NONE;
         pairedList = (long) length(anchorList) * length(segments) <= MAX_PAIRS ? segments : NONE;
-        anchorSort = pairedList == NONE ? narrowest : PAIRS;
         anchorCount = length(anchorList) * length(pairedList);
         fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
         signature = Signature.of(offer, rules) | (fingerprints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
@@ -91,7 +84,7 @@ public final class IndexedCampaign<T> {
 
     /** Of the narrowest list, from this one on, that is short enough. */
     private long fingerprints(int firstList) {
-        for (int list = firstList; list < UNTARGETED; list++) {
+        for (int list = firstList; list <= Audience.OPERATING_SYSTEMS; list++) {
             int start = rules.find(list);
             if (start != NONE && length(start) <= Fingerprints.PER_WORD) {
                 return Fingerprints.of(rules.words, start + 1, length(start));

@@ -10,9 +10,6 @@ final class Layer<T> {
     /** How many have not been replaced. */
     final int size;
 
-    /** A bit for each sort of anchor that some campaign has. */
-    final int anchorSorts;
-
     private final IndexedCampaign<T>[] byOrdinal;
 
     /** By ordinal, and close together, as a long list may have many to test. */
@@ -30,14 +27,11 @@ final class Layer<T> {
         fingerprints = new long[size];
         slots = new BitSet();
         replacedSlots = new long[0];
-        int sorts = 0;
         for (int ordinal = 0; ordinal < size; ordinal++) {
             IndexedCampaign<T> campaign = byOrdinal[ordinal];
             fingerprints[ordinal] = campaign.fingerprints;
             slots.set(campaign.slot());
-            sorts |= 1 << campaign.anchorSort;
         }
-        anchorSorts = sorts;
     }
 
     private Layer(Layer<T> whole, BitSet replaced) {
@@ -45,7 +39,6 @@ final class Layer<T> {
         byOrdinal = whole.byOrdinal;
         fingerprints = whole.fingerprints;
         slots = whole.slots;
-        anchorSorts = whole.anchorSorts;
         replacedSlots = replaced.toLongArray();
         size = byOrdinal.length - replaced.cardinality();
     }
