@@ -39,6 +39,7 @@ class IndexPropertyTest {
             .toList();
 
     private Random random = new Random(0);
+    private int mostCampaigns = 700;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -50,23 +51,42 @@ class IndexPropertyTest {
         int matchesSeen = 0;
         for (int round = 0; round < 12; round++) {
             edit(market, offers, unfunded, round == 0 ? 600 : 1 + random.nextInt(60));
-            for (int i = 0; i < 60; i++) {
-                Facts facts = facts();
-                List<String> expected = offers.values().stream()
-                        .filter(offer -> !unfunded.contains(offer.id()) && ReferenceMatcher.matches(offer, facts))
-                        .map(Offer::id)
-                        .toList();
-                market.now = facts.time();
-                market.asked.clear();
-                market.answer(facts.json());
-                assertThat(market.asked).as(facts.json()).containsExactlyInAnyOrderElementsOf(expected);
-                assertThat(market.asked)
-                        .map(id -> offers.get(id).bidCpm())
-                        .isSortedAccordingTo(Comparator.reverseOrder());
-                matchesSeen += expected.size();
-            }
+            matchesSeen += compare(market, offers, unfunded, 60);
         }
         assertThat(matchesSeen).isGreaterThan(3000);
+    }
+
+    /** Each edit is small enough to leave the last in a layer of its own. */
+    @Test
+    void theIndexAgreesWithTheReferenceInManyLayersAndOnceTidied() {
+        mostCampaigns = 12_000;
+        Market market = new Market();
+        Map<String, Offer> offers = new HashMap<>();
+        Set<String> unfunded = new HashSet<>();
+        for (int count : new int[] {10_000, 1_300, 280, 20, 0, 100, 0, 5_000}) {
+            if (count == 0) {
+                market.index = market.index.tidied();
+            } else {
+                edit(market, offers, unfunded, count);
+            }
+            assertThat(market.index.size()).isEqualTo(offers.size());
+            assertThat(compare(market, offers, unfunded, 10)).isPositive();
+        }
+    }
+
+    @Test
+    void theFunnelCountsOnlyTheLatestRevisionOfACampaignAndThatOnce() {
+        Market market = new Market()
+                .put(IntStream.range(0, 300)
+                        .mapToObj(i -> Market.offer("c" + i, "1", segments("a" + i, "b" + i), Market.BANNER))
+                        .toList())
+                .add("c1", "2", segments("a1", "b1"), Market.BANNER)
+                .add("c2", "1", segments("other"), Market.BANNER);
+        market.fund("c1", false);
+        market.answer(
+                Market.BANNER_IMP,
+                "'user':{'data':[{'segment':[{'id':'a1'},{'id':'b1'},{'id':'a1'},{'id':'a2'},{'id':'b3'}]}]}");
+        assertThat(market.funnel).isEqualTo(Map.of("c1 NO_MONEY", 1, "c3 BID", 1));
     }
 
     @Test
@@ -81,6 +101,30 @@ class IndexPropertyTest {
         }
         assertThat(market.funnel.values().stream().mapToInt(count -> count).sum())
                 .isBetween(196_000, 204_000);
+    }
+
+    /** Returns the number of matches. */
+    private int compare(Market market, Map<String, Offer> offers, Set<String> unfunded, int requests) {
+        int matches = 0;
+        for (int i = 0; i < requests; i++) {
+            Facts facts = facts();
+            List<String> expected = offers.values().stream()
+                    .filter(offer -> !unfunded.contains(offer.id()) && ReferenceMatcher.matches(offer, facts))
+                    .map(Offer::id)
+                    .sorted()
+                    .toList();
+            market.now = facts.time();
+            market.asked.clear();
+            market.answer(facts.json());
+            assertThat(market.asked.stream().sorted().toList()).as(facts.json()).isEqualTo(expected);
+            assertThat(market.asked).map(id -> offers.get(id).bidCpm()).isSortedAccordingTo(Comparator.reverseOrder());
+            matches += expected.size();
+        }
+        return matches;
+    }
+
+    private static String segments(String... ids) {
+        return "'targeting':{'segments':" + quoted(List.of(ids)) + "}";
     }
 
     /** Every campaign refuses to reserve, so that the auction has to ask them all. */
@@ -125,7 +169,7 @@ class IndexPropertyTest {
         }
         String zone = one(List.of("UTC", "Asia/Kathmandu", "America/Los_Angeles"));
         return Market.offer(
-                "c" + random.nextInt(700),
+                "c" + random.nextInt(mostCampaigns),
                 price().toPlainString(),
                 "'time_zone':'" + zone + "','targeting':{" + String.join(",", lists) + "}",
                 random.nextInt(5) == 0
