@@ -19,6 +19,7 @@ public final class Floor implements AutoCloseable {
         var command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.add("-XX:ZCollectionIntervalMinor=-1"); // The generator's timed collections would slow the floor.
         command.addAll(List.of("-Xmx512m", "-XX:ActiveProcessorCount=4", "-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(FloorServer.class.getName(), Integer.toString(threads)));
         while (processes.size() < bidders.size()) {

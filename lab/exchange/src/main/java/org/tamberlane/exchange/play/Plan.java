@@ -47,7 +47,7 @@ public final class Plan {
         this.lanes = Math.clamp(
                 (long) Math.ceil(peak / RATE_PER_LANE),
                 1,
-                Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+                Math.max(1, Runtime.getRuntime().availableProcessors() * 2 / 3));
     }
 
     /** Generators whose records will be merged need different numbers. */
