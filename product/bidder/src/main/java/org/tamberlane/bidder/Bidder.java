@@ -1,7 +1,6 @@
 package org.tamberlane.bidder;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,8 +15,9 @@ import org.tamberlane.bidder.bid.Funnel;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeDesk;
-import org.tamberlane.bidder.rehearsal.Rehearsal;
+import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.route.Router;
+import org.tamberlane.bidder.settings.CurrentSettings;
 import org.tamberlane.bidder.settings.KeyRecord;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.command.UserError;
@@ -39,27 +39,24 @@ final class Bidder implements Service {
     /** Longer than a notice waits before it is spooled. */
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
-    private static final int REHEARSED_REQUESTS = 30_000;
-    /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
-    private static final Duration REHEARSAL_LIMIT = Duration.ofMillis(4_300);
-
+    private final WarmUp warmUp;
     private final Catalog catalog;
     private final Uplink uplink;
     private final HttpListener listener;
-    private volatile Settings settings;
+    private final CurrentSettings settings;
     private volatile boolean loaded;
-    private volatile boolean warm;
 
-    Bidder(Node<BidderConfig> node) throws IOException {
+    Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
+        this.warmUp = warmUp;
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
         var keys = new KeyRecord(node.self().dataDir());
         keys.update(node.fleet().signing().keys());
-        settings = Settings.of(node.fleet(), region);
+        settings = new CurrentSettings(Settings.of(node.fleet(), region));
         node.onReload(fleet -> {
             Settings next = Settings.of(fleet, region);
             keys.update(fleet.signing().keys());
-            settings = next;
+            settings.set(next);
         });
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
@@ -73,7 +70,7 @@ final class Bidder implements Service {
             listener = HttpListener.start(
                     listenerSettings(node),
                     _ -> new Router(
-                            () -> settings, new BidEndpoint(parts, threads.getAndIncrement()), uplink.desks(), meters));
+                            settings, new BidEndpoint(parts, threads.getAndIncrement()), uplink.desks(), meters));
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
@@ -81,10 +78,7 @@ final class Bidder implements Service {
         node.readiness().add("notices", this::whyNoNotices);
         addGauges(meters);
         Reporter.startForBidder(node, matches, uplink::sendStatus);
-        Thread.ofPlatform()
-                .daemon()
-                .name("rehearsal")
-                .start(() -> rehearse(node.fleet().bidders().kernelGuard()));
+        warmUp.goOnUntil(this::isLoaded);
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
                 node.self().listenOn(listener.address().getPort()),
@@ -104,22 +98,8 @@ final class Bidder implements Service {
                 template.kernelGuard());
     }
 
-    private void rehearse(boolean kernelGuard) {
-        long limitNanos = System.nanoTime()
-                + REHEARSAL_LIMIT
-                        .minusMillis(ManagementFactory.getRuntimeMXBean().getUptime())
-                        .toNanos();
-        try {
-            Rehearsal.run(REHEARSED_REQUESTS, () -> System.nanoTime() - limitNanos > 0 && isLoaded(), kernelGuard);
-        } catch (IOException e) {
-            LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
-        } finally {
-            warm = true;
-        }
-    }
-
     private Optional<String> whyNoBids() {
-        if (!warm) {
+        if (!warmUp.isOver()) {
             return Optional.of("warming up");
         }
         if (uplink.shardsWithPermit() == 0) {
@@ -146,7 +126,7 @@ final class Bidder implements Service {
     }
 
     private void addGauges(Meters meters) {
-        meters.watchSigningKeys(() -> settings);
+        meters.watchSigningKeys(settings);
         meters.gauge("connections", "Open connections to the bid address.", listener::connections);
         meters.gauge(
                 "campaigns", "Campaigns in the index.", () -> catalog.index().size());

@@ -1,6 +1,7 @@
 package org.tamberlane.bidder;
 
 import java.util.concurrent.Callable;
+import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.node.BidderOptions;
 import org.tamberlane.node.Node;
@@ -18,7 +19,16 @@ public final class BidderCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Node.run(node, bidder::resolve, Bidder::new);
+        var warmUp = new WarmUp();
+        Node.run(
+                node,
+                (fleet, name) -> {
+                    var self = bidder.resolve(fleet, name);
+                    // Opening the node takes a second, on one thread.
+                    warmUp.start(fleet.bidders().kernelGuard());
+                    return self;
+                },
+                opened -> new Bidder(opened, warmUp));
         return 0;
     }
 }

@@ -16,31 +16,35 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wire.Wire;
 
-/** A real wallet with no ledger behind it: a stand-in for the broker grants whatever it asks. One thread steps it. */
+/** A real wallet with no ledger behind it: a stand-in for the broker grants whatever it asks, except that
+ * some campaigns after the first are short of money. One thread steps it. */
 public final class PlayMoney {
     private static final String BROKER = "stand-in";
+    private static final long SHORT_BUDGET_NANOS = 10_000_000;
 
     private final Feed<Listing> listings = new Feed<>();
     private final Feed<Definition> definitions = new Feed<>();
     private final ArrayDeque<Message> fromWallet = new ArrayDeque<>();
     private final Map<Integer, Long> usedNanosByCampaign = new HashMap<>();
     private final Wallet wallet;
+    private final List<Offer> offers;
+    private long lastSequence;
     private long lastLease;
     private long stampMillis;
 
     public PlayMoney(List<Offer> offers, Wallet.Listener listener) {
+        this.offers = offers;
         for (int number = 0; number < offers.size(); number++) {
-            Offer offer = offers.get(number);
-            definitions.add(new Definition(number + 1, number, CampaignCodec.encode(offer)));
-            listings.add(new Listing(number + 1, number, 1, 0, true, number + 1, offer.bidCostNanos(), false));
+            edit(number);
         }
         wallet = new Wallet(
                 0,
                 BROKER,
                 BROKER,
                 List.of(BROKER),
-                (_, message) -> fromWallet.add(message),
+                (_, message) -> fromWallet.add(Wire.decode(Wire.encode(message))),
                 listener,
                 new SplittableRandom(),
                 System.nanoTime());
@@ -48,6 +52,14 @@ public final class PlayMoney {
 
     public Wallet wallet() {
         return wallet;
+    }
+
+    /** Gives the campaign a new revision, with the same offer. */
+    void edit(int campaign) {
+        Offer offer = offers.get(campaign);
+        long sequence = ++lastSequence;
+        definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
+        listings.add(new Listing(sequence, campaign, 1, 0, true, sequence, offer.bidCostNanos(), isShort(campaign)));
     }
 
     /** What the wallet has reported as used, over all campaigns. */
@@ -65,8 +77,16 @@ public final class PlayMoney {
                 case Message.FetchDefinitions fetch -> Message.Definitions.page(fetch, definitions);
                 case Message other -> throw new IllegalStateException("a wallet sent " + other);
             };
-            wallet.receive(BROKER, answer, System.nanoTime());
+            wallet.receive(BROKER, Wire.decode(Wire.encode(answer)), System.nanoTime());
         }
+    }
+
+    private static boolean isShort(int campaign) {
+        return campaign % 3 == 2;
+    }
+
+    private static long grantNanos(Report report) {
+        return isShort(report.campaign()) ? Math.min(report.wantedNanos(), SHORT_BUDGET_NANOS) : report.wantedNanos();
     }
 
     private Message reply(Message.Renewal renewal, Stops stops) {
@@ -82,7 +102,7 @@ public final class PlayMoney {
                 false,
                 stops,
                 renewal.reports().stream()
-                        .map(report -> new Grant(report.campaign(), report.generation(), report.wantedNanos()))
+                        .map(report -> new Grant(report.campaign(), report.generation(), grantNanos(report)))
                         .toList(),
                 listings.after(renewal.listingsSeen()));
     }

@@ -1,0 +1,47 @@
+package org.tamberlane.bidder.rehearsal;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link Rehearsal} on a thread of its own while the bidder starts, and decides when it is over. */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int REQUESTS = 40_000;
+
+    /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
+    private static final Duration AGE_LIMIT = Duration.ofMillis(4_400);
+
+    private volatile BooleanSupplier loaded = () -> false;
+    private volatile boolean over;
+
+    public void start(boolean kernelGuard) {
+        Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearse(kernelGuard));
+    }
+
+    /** Lets it stop early, once {@code loaded} is true and the process is no longer young. */
+    public void goOnUntil(BooleanSupplier loaded) {
+        this.loaded = loaded;
+    }
+
+    public boolean isOver() {
+        return over;
+    }
+
+    private void rehearse(boolean kernelGuard) {
+        long ageMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+        long limitNanos = System.nanoTime() + AGE_LIMIT.minusMillis(ageMillis).toNanos();
+        try {
+            Rehearsal.Result result = Rehearsal.run(
+                    REQUESTS, () -> System.nanoTime() - limitNanos > 0 && loaded.getAsBoolean(), kernelGuard);
+            LOG.info("Warmed up on {} made-up bids and {} notices", result.bids(), result.receipts());
+        } catch (IOException e) {
+            LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
+        } finally {
+            over = true;
+        }
+    }
+}
