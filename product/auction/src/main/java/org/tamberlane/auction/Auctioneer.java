@@ -161,7 +161,7 @@ public final class Auctioneer<T> {
             }
             bid.propose(campaign, position);
             if (buyer.reserve(bid)) {
-                writer.add(bid, opportunity.imp, campaign.text(fit.creativeIndex), fit, exchange);
+                writer.add(bid, opportunity.imp, campaign.texts, fit, exchange);
                 buyer.countMatches(campaign.attachment, MatchOutcome.BID, 1);
                 winningSlot = campaign.slot();
                 break;

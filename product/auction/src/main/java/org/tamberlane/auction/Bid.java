@@ -17,6 +17,7 @@ public final class Bid<T> {
 
     private final Opportunity opportunity;
     private final Fit fit;
+    private final Text creativeId = new Text();
     private @Nullable IndexedCampaign<T> campaign;
     private int position;
     private long costNanos;
@@ -76,8 +77,8 @@ public final class Bid<T> {
         return fit.creativeIndex;
     }
 
-    public String creativeId() {
-        return Objects.requireNonNull(campaign).text(fit.creativeIndex).creativeId;
+    public Text creativeId() {
+        return Objects.requireNonNull(campaign).texts.creativeId(fit.creativeIndex, creativeId);
     }
 
     /** Valid UTF-8 of at most {@link Limits#ID_BYTES} bytes, as is the imp's id. */

@@ -1,6 +1,6 @@
 package org.tamberlane.auction.index;
 
-import org.tamberlane.auction.response.AdText;
+import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
@@ -21,6 +21,7 @@ public final class IndexedCampaign<T> {
 
     public final T attachment;
     public final CampaignRules rules;
+    public final AdTexts texts;
     final long rank;
     final long signature;
     final long fingerprints;
@@ -29,8 +30,6 @@ public final class IndexedCampaign<T> {
     // Where the lists that make its anchors start in its rules.
     private final int anchorList;
     private final int pairedList;
-
-    private final AdText[] texts;
 
     IndexedCampaign(int slot, T attachment, Offer offer, Clauses scratch) {
         this.attachment = attachment;
@@ -46,19 +45,12 @@ public final class IndexedCampaign<T> {
         anchorCount = length(anchorList) * length(pairedList);
         fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
         signature = Signature.of(offer, rules) | (fingerprints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
-        texts = new AdText[offer.creatives().size()];
-        for (int i = 0; i < texts.length; i++) {
-            texts[i] = new AdText(offer.id(), offer.creatives().get(i));
-        }
+        texts = new AdTexts(offer.id(), offer.creatives());
     }
 
     /** The key of a segment seen on a property. */
     static long pair(long property, long segment) {
         return property * 31 + segment;
-    }
-
-    public AdText text(int creativeIndex) {
-        return texts[creativeIndex];
     }
 
     public int slot() {

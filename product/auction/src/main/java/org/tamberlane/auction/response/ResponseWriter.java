@@ -39,7 +39,7 @@ public final class ResponseWriter<T> {
     }
 
     /** A bid in position 0 starts a new response. */
-    public void add(Bid<T> bid, Imp imp, AdText ad, Fit fit, ExchangeSettings exchange) {
+    public void add(Bid<T> bid, Imp imp, AdTexts texts, Fit fit, ExchangeSettings exchange) {
         if (bid.position() == 0) {
             out.clear();
             out.raw(START).quoted(bid.requestId()).raw(SEATBID);
@@ -58,7 +58,7 @@ public final class ResponseWriter<T> {
             out.raw(",\"dealid\":").quoted(fit.deal.id);
         }
         writeNoticeUrls(bid, exchange);
-        writeCreative(ad, imp);
+        writeCreative(texts, fit.creativeIndex, imp);
         String ext = exchange.bidExt();
         if (ext != null) {
             out.raw(",\"ext\":").raw(ext.getBytes(UTF_8));
@@ -86,14 +86,12 @@ public final class ResponseWriter<T> {
         }
     }
 
-    private void writeCreative(AdText ad, Imp imp) {
-        out.raw(ad.fields);
-        for (int i = 0; i < ad.markupRest.size(); i++) {
-            out.raw(winUrl.bytes(), 0, winUrl.length()).raw(ad.markupRest.get(i));
-        }
-        if (ad.nativeMarkup != null) {
+    private void writeCreative(AdTexts texts, int creative, Imp imp) {
+        texts.write(creative, winUrl, out);
+        NativeMarkup assets = texts.nativeMarkup(creative);
+        if (assets != null) {
             nativeMarkup.clear();
-            ad.nativeMarkup.write(imp.nativeSlot, nativeMarkup);
+            assets.write(imp.nativeSlot, nativeMarkup);
             out.escaped(nativeMarkup.bytes(), 0, nativeMarkup.length());
         }
         out.raw('"');

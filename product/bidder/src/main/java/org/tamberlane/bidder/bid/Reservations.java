@@ -139,7 +139,7 @@ final class Reservations implements Buyer<Listed> {
                 bid.multiplierMillionths(),
                 wallMillis,
                 Objects.requireNonNull(exchange).name(),
-                bid.creativeId(),
+                bid.creativeId().toString(),
                 bid.requestId().toString(),
                 bid.impId().toString());
     }
