@@ -83,6 +83,8 @@ class LeasingTest {
     @Test
     void anOutdatedDefinitionGetsNoMoney() {
         assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNull();
+        assertThat(rig.wallet.permit().isSuperseded(0, REVISION - 1)).isTrue();
+        assertThat(rig.wallet.permit().isSuperseded(0, REVISION)).isFalse();
     }
 
     @Test

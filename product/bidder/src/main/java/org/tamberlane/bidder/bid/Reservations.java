@@ -109,7 +109,9 @@ final class Reservations implements Buyer<Listed> {
         }
         Slice slice = permit.reserve(campaign.number(), campaign.revision(), bid.costNanos());
         if (slice == null) {
-            if (!permit.isWorthTrying(campaign.number())) {
+            if (permit.isSuperseded(campaign.number(), campaign.revision())) {
+                parts.catalog().unmarkUntilReindexed(campaign);
+            } else if (!permit.isWorthTrying(campaign.number())) {
                 Wallet wallet = parts.wallets().get(campaign.shard());
                 parts.catalog()
                         .unmarkUnless(campaign.slot(), () -> wallet.permit().isWorthTrying(campaign.number()));

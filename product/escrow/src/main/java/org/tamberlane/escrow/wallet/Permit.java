@@ -50,6 +50,12 @@ public final class Permit {
         return slice != null && slice.isWorthTrying();
     }
 
+    /** Whether the campaign has a newer definition than this one, which the wallet's listener has or will be given. */
+    public boolean isSuperseded(int campaign, long revision) {
+        Slice slice = slice(campaign);
+        return slice != null && slice.listing().revision() > revision;
+    }
+
     public boolean isValid(long nowNanos) {
         return untilNanos - nowNanos > 0;
     }
