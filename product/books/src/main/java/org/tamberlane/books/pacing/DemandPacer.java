@@ -1,5 +1,6 @@
 package org.tamberlane.books.pacing;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -35,12 +36,24 @@ public final class DemandPacer implements Pacer {
 
     private static final int LUMP_BIDS = 8;
 
-    private record Turn(int campaign, long dueMillis) {}
+    /** What a campaign's turn found. */
+    private enum Need {
+        NONE,
+        ANOTHER_TURN,
+        /** It is scarce, with an urgent want and not one bid free. No turn can find otherwise until it changes. */
+        MONEY
+    }
+
+    private record Turn(CampaignBook book, long dueMillis, Need need, int changeCount) {}
 
     private final Throttles throttles = new Throttles();
     private final IntOpenHashSet shortCampaigns = new IntOpenHashSet();
     private final ArrayDeque<Turn> turns = new ArrayDeque<>();
     private final Int2LongOpenHashMap lastShortageMillis = new Int2LongOpenHashMap();
+
+    /** The change count at which a campaign was found to need no turn. */
+    private final Int2IntOpenHashMap restingAtChange = new Int2IntOpenHashMap();
+
     private final Long2ObjectOpenHashMap<Int2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
             new Long2ObjectOpenHashMap<>();
     private final SplittableRandom random = new SplittableRandom(0);
@@ -64,7 +77,7 @@ public final class DemandPacer implements Pacer {
             if (unmet <= roomNanos / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanos(), roomNanos));
             } else {
-                markShort(report.campaign(), state);
+                markShort(book, state);
             }
         }
         return allotments;
@@ -81,11 +94,20 @@ public final class DemandPacer implements Pacer {
         }
         List<Command> marks = new ArrayList<>();
         while (!turns.isEmpty() && turns.getFirst().dueMillis <= now) {
-            int campaign = turns.removeFirst().campaign;
-            shortCampaigns.remove(campaign);
-            CampaignBook book = state.campaign(campaign);
-            if (book != null && book.listing().open() && divide(book, state, marks)) {
-                markShort(campaign, state);
+            Turn turn = turns.removeFirst();
+            CampaignBook book = turn.book;
+            Need need = turn.need;
+            if (need != Need.MONEY || book.changeCount() != turn.changeCount) {
+                if (need == Need.MONEY) {
+                    lastShortageMillis.put(book.number(), now);
+                }
+                need = book.listing().open() ? divide(book, state, marks) : Need.NONE;
+            }
+            if (need == Need.NONE) {
+                shortCampaigns.remove(book.number());
+                restingAtChange.put(book.number(), book.changeCount());
+            } else {
+                turns.addLast(new Turn(book, now + DIVIDE_MILLIS, need, book.changeCount()));
             }
         }
         return marks;
@@ -93,41 +115,44 @@ public final class DemandPacer implements Pacer {
 
     private void sweep(ShardState state) {
         sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
-        for (BrokerLease lease : state.leases()) {
-            lease.wanting().forEach(account -> markShort(account.campaign, state));
+        for (CampaignBook book : state.campaigns()) {
+            if (book.isWanted() && restingAtChange.getOrDefault(book.number(), -1) != book.changeCount()) {
+                markShort(book, state);
+            }
         }
         if (firstReview) {
             firstReview = false;
-            state.campaigns().stream()
-                    .filter(book -> book.listing().scarce())
-                    .forEach(book -> markShort(book.number(), state));
+            state.campaigns().stream().filter(book -> book.listing().scarce()).forEach(book -> markShort(book, state));
         }
     }
 
-    private void markShort(int campaign, ShardState state) {
-        if (shortCampaigns.add(campaign)) {
-            turns.addLast(new Turn(campaign, state.timeline().ledgerMillis() + DIVIDE_MILLIS));
+    private void markShort(CampaignBook book, ShardState state) {
+        if (shortCampaigns.add(book.number())) {
+            turns.addLast(new Turn(book, state.timeline().ledgerMillis() + DIVIDE_MILLIS, Need.ANOTHER_TURN, 0));
         }
     }
 
-    /** Returns whether the campaign needs another turn. */
-    private boolean divide(CampaignBook book, ShardState state, List<Command> marks) {
+    private Need divide(CampaignBook book, ShardState state, List<Command> marks) {
+        Throttles.Room room = throttles.room(book, state.timeline());
+        long free = book.freeNanos(book.today());
+        long bid = book.terms().bidNanos();
+        boolean scarce = book.listing().scarce();
+        if (room.standingNanos() == 0 && free >= PLENTY_BIDS * bid && !scarce) {
+            // Only its pacing holds it back, and has nothing to let out yet.
+            return book.isWanted() ? Need.ANOTHER_TURN : Need.NONE;
+        }
         long urgent = 0;
         long standing = 0;
         for (LedgerAccount account : book.accounts()) {
             urgent += unmetNanos(account, true);
             standing += unmetNanos(account, false);
         }
-        Throttles.Room room = throttles.room(book, state.timeline());
         long urgentShares = share(book, true, urgent, room.urgentNanos(), room.urgentNanos());
         long rest = urgentShares < urgent ? room.standingNanos() - room.urgentNanos() : room.standingNanos() - urgent;
         share(book, false, standing, rest, room.standingNanos());
 
         long now = state.timeline().ledgerMillis();
-        long free = book.freeNanos(book.today());
-        long bid = book.terms().bidNanos();
-        boolean scarce = book.listing().scarce();
-        if (urgent > free && (scarce || Throttles.unspentNanos(book) >= bid) && free < PLENTY_BIDS * bid) {
+        if (urgent > free && (scarce || book.leasedNanos() >= bid) && free < PLENTY_BIDS * bid) {
             lastShortageMillis.put(book.number(), now);
             scarce = true;
         } else if (free >= PLENTY_BIDS * bid || now - lastShortageMillis.get(book.number()) >= SCARCE_MILLIS) {
@@ -135,9 +160,11 @@ public final class DemandPacer implements Pacer {
         }
         if (scarce != book.listing().scarce()) {
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
+        } else if (scarce && urgent > free && free < bid) {
+            return Need.MONEY;
         }
-        // A spent budget gains nothing from frequent turns, and the sweep brings it back.
-        return scarce || (urgent + standing > 0 && free >= bid);
+        // A spent budget gains nothing from frequent turns, and the sweep brings it back when it changes.
+        return scarce || (urgent + standing > 0 && free >= bid) ? Need.ANOTHER_TURN : Need.NONE;
     }
 
     /**

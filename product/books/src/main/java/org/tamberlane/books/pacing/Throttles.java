@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.campaign.Campaign;
 
@@ -35,16 +34,7 @@ final class Throttles {
             byCampaign.put(book.number(), throttle);
         }
         throttle.update(book, timeline.ledgerMillis(), timeline.wallMillis());
-        long standing = throttle.standingNanos(book) - unspentNanos(book);
+        long standing = throttle.standingNanos(book) - book.leasedNanos();
         return new Room(Math.min(free, throttle.roomNanos()), Math.min(free, Math.max(throttle.roomNanos(), standing)));
-    }
-
-    /** Leased to live holders, and not known to have been bid. */
-    static long unspentNanos(CampaignBook book) {
-        long unspent = 0;
-        for (LedgerAccount account : book.accounts()) {
-            unspent += account.isCurrent() ? account.leasedNanos() : 0;
-        }
-        return unspent;
     }
 }

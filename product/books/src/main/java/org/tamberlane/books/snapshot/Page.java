@@ -11,15 +11,23 @@ public abstract class Page {
     /** What snapshots know this page's present content by. Only the owning thread uses the field. */
     private @Nullable Version version;
 
+    private int changes;
+
     /** Writes the content, on any thread, while the owner is not changing it. */
     protected abstract void write(WireWriter out);
 
     /** The owning thread must call this before it changes anything that {@link #write} reads. */
     public final void beforeChange() {
+        changes++;
         if (version != null) {
             version.preserve();
             version = null;
         }
+    }
+
+    /** Differs after any change. It is no part of the state, so replicas need not agree on it. */
+    public final int changeCount() {
+        return changes;
     }
 
     final Version pin() {

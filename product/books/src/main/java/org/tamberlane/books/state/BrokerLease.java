@@ -1,9 +1,6 @@
 package org.tamberlane.books.state;
 
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.lease.Lease;
 import org.tamberlane.escrow.wire.WireReader;
@@ -14,7 +11,6 @@ public final class BrokerLease {
     final Lease<LedgerAccount> lease;
     private final String holder;
     private final String region;
-    private final Set<LedgerAccount> wanting = new LinkedHashSet<>();
 
     /** Kept by its accounts. */
     long heldNanos;
@@ -59,22 +55,8 @@ public final class BrokerLease {
         return lease.accounts();
     }
 
-    /** The accounts that want more than they were granted. Their order differs between replicas. */
-    public Collection<LedgerAccount> wanting() {
-        return Collections.unmodifiableSet(wanting);
-    }
-
-    void noteWant(LedgerAccount account) {
-        if (account.unmetNanos() > 0) {
-            wanting.add(account);
-        } else {
-            wanting.remove(account);
-        }
-    }
-
     void remove(LedgerAccount account) {
         lease.remove(account);
-        wanting.remove(account);
     }
 
     void write(WireWriter out) {

@@ -30,6 +30,11 @@ public final class CampaignBook extends Page {
     Definition definition;
     Listing listing;
     long refusedNotices;
+
+    // Kept by the accounts, so that the pacer need not visit them.
+    long leasedNanos;
+    int wantingAccounts;
+
     private byte[] packedDays = FinalDay.NONE_PACKED;
     private long lifetimeChargedNanos;
     private long lifetimeHeldNanos;
@@ -84,6 +89,16 @@ public final class CampaignBook extends Page {
     /** The unsettled accounts of all generations and leases. */
     public List<LedgerAccount> accounts() {
         return Collections.unmodifiableList(accounts);
+    }
+
+    /** Leased to live holders in the current generation, and not known to have been bid. */
+    public long leasedNanos() {
+        return leasedNanos;
+    }
+
+    /** Whether a current account wants more than it was granted. */
+    public boolean isWanted() {
+        return wantingAccounts > 0;
     }
 
     public List<BudgetChange> budgetChanges() {

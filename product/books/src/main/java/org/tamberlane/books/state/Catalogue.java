@@ -200,7 +200,7 @@ final class Catalogue {
             book.today().replan(timeline.wallMillis());
         }
         if (newGeneration) {
-            List.copyOf(book.accounts).forEach(LedgerAccount::deleteIfSettled);
+            List.copyOf(book.accounts).forEach(LedgerAccount::recount);
         }
         scheduleWake(book);
     }

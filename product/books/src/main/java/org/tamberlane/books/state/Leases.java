@@ -126,7 +126,7 @@ final class Leases implements Grantor<LedgerAccount> {
     /** Takes an account of a snapshot. */
     void load(LedgerAccount account) {
         account.lease().lease.restore(account);
-        account.lease().noteWant(account);
+        account.recount();
         account.lease().heldNanos += account.heldNanos();
         periods.load(account);
     }

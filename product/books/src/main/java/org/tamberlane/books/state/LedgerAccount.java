@@ -1,6 +1,6 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.tamberlane.escrow.lease.Account;
@@ -14,15 +14,26 @@ import org.tamberlane.escrow.wire.WireWriter;
  * each open period it keeps only what was used less what was resolved, and what is left of that lapses in its turn.
  */
 public final class LedgerAccount extends Account {
+    private static final int FIRST_PERIODS_ROOM = 6;
+
     private final CampaignBook book;
     private final Day day;
     private final BrokerLease lease;
 
     /** Pairs of an open period and its used less its resolved money, oldest first. */
-    private final LongArrayList openPeriods = new LongArrayList();
+    private long[] openPeriods = LongArrays.EMPTY_ARRAY;
 
-    /** The reported totals, for snapshots: a lease changes the account's own before the page can be preserved. */
-    private Report booked;
+    private int openPeriodsEnd;
+
+    // The reported totals, for snapshots: a lease changes the account's own before the page can be preserved.
+    private long bookedUsedNanos;
+    private long bookedReturnedNanos;
+    private long bookedWantedNanos;
+    private boolean bookedUrgent;
+
+    // Its part in the campaign's sums.
+    private long countedLeasedNanos;
+    private int countedAsWanting;
 
     private long unresolvedInClosedPeriodsNanos;
     private long resolvedNanos;
@@ -35,7 +46,6 @@ public final class LedgerAccount extends Account {
         this.book = book;
         this.day = day;
         this.lease = lease;
-        this.booked = new Report(campaign, generation, 0, 0, 0, false, 0);
     }
 
     public CampaignBook book() {
@@ -67,7 +77,10 @@ public final class LedgerAccount extends Account {
     /** Must follow each change of the reported totals. */
     void bookReport() {
         book.beforeChange();
-        booked = new Report(campaign, generation, usedNanos, returnedNanos, wantedNanos, urgent, 0);
+        bookedUsedNanos = usedNanos;
+        bookedReturnedNanos = returnedNanos;
+        bookedWantedNanos = wantedNanos;
+        bookedUrgent = urgent;
     }
 
     /** Dates newly used money, and says whether the period is new to this account. */
@@ -89,13 +102,14 @@ public final class LedgerAccount extends Account {
         }
         book.beforeChange();
         int closed = 0;
-        for (; closed < openPeriods.size() && openPeriods.getLong(closed) < firstOpenPeriod; closed += 2) {
-            unresolvedInClosedPeriodsNanos += openPeriods.getLong(closed + 1);
+        for (; closed < openPeriodsEnd && openPeriods[closed] < firstOpenPeriod; closed += 2) {
+            unresolvedInClosedPeriodsNanos += openPeriods[closed + 1];
             long lapsing = Math.max(0, unresolvedInClosedPeriodsNanos - lapsedNanos);
             lapsedNanos += lapsing;
             day.lapsedNanos += lapsing;
         }
-        openPeriods.removeElements(0, closed);
+        openPeriodsEnd -= closed;
+        System.arraycopy(openPeriods, closed, openPeriods, 0, openPeriodsEnd);
         rebalance(0);
     }
 
@@ -106,33 +120,56 @@ public final class LedgerAccount extends Account {
         book.move(day, chargedNanos, held - heldNanos);
         lease.heldNanos += held - heldNanos;
         heldNanos = held;
-        lease.noteWant(this);
-        deleteIfSettled();
+        recount();
     }
 
-    void deleteIfSettled() {
-        if (heldNanos == 0 && !isCurrent() && !deleted) {
+    /** Brings the campaign's sums in line with this account, and deletes it if it has settled. */
+    void recount() {
+        boolean current = isCurrent();
+        long leased = current ? leasedNanos() : 0;
+        int wanting = current && unmetNanos() > 0 ? 1 : 0;
+        book.leasedNanos += leased - countedLeasedNanos;
+        book.wantingAccounts += wanting - countedAsWanting;
+        countedLeasedNanos = leased;
+        countedAsWanting = wanting;
+        if (heldNanos == 0 && !current && !deleted) {
             deleted = true;
             book.accounts.remove(this);
             lease.remove(this);
         }
     }
 
+    /** Reads what a notice or a report will change. See {@link Prefetch}. */
+    long touch() {
+        return heldNanos + day.heldNanos + day.usedNanos + (openPeriodsEnd == 0 ? 0 : openPeriods[openPeriodsEnd - 1]);
+    }
+
     void forEachOpenPeriod(LongConsumer action) {
-        for (int i = 0; i < openPeriods.size(); i += 2) {
-            action.accept(openPeriods.getLong(i));
+        for (int i = 0; i < openPeriodsEnd; i += 2) {
+            action.accept(openPeriods[i]);
         }
     }
 
     void write(WireWriter out) {
-        Parts.writeReport(out, booked);
+        Parts.writeReport(
+                out,
+                new Report(
+                        campaign,
+                        generation,
+                        bookedUsedNanos,
+                        bookedReturnedNanos,
+                        bookedWantedNanos,
+                        bookedUrgent,
+                        0));
         out.number(day.epochDay()).number(lease.id()).number(grantedNanos);
         out.number(unresolvedInClosedPeriodsNanos)
                 .number(resolvedNanos)
                 .number(lapsedNanos)
                 .number(heldNanos);
-        out.number(openPeriods.size());
-        openPeriods.forEach((long value) -> out.number(value));
+        out.number(openPeriodsEnd);
+        for (int i = 0; i < openPeriodsEnd; i++) {
+            out.number(openPeriods[i]);
+        }
     }
 
     static LedgerAccount read(WireReader in, CampaignBook book, Leases leases) {
@@ -143,31 +180,36 @@ public final class LedgerAccount extends Account {
                 Objects.requireNonNull(book.day(in.index())),
                 Objects.requireNonNull(leases.get(in.amount())));
         account.grantedNanos = in.amount();
-        account.booked = report;
         account.usedNanos = report.usedNanos();
         account.returnedNanos = report.returnedNanos();
         account.wantedNanos = report.wantedNanos();
         account.urgent = report.urgent();
+        account.bookReport();
         account.unresolvedInClosedPeriodsNanos = in.number();
         account.resolvedNanos = in.amount();
         account.lapsedNanos = in.amount();
         account.heldNanos = in.amount();
         for (int left = in.index(); left > 0; left--) {
-            account.openPeriods.add(in.number());
+            account.openPeriods = LongArrays.grow(account.openPeriods, account.openPeriodsEnd + 1);
+            account.openPeriods[account.openPeriodsEnd++] = in.number();
         }
         return account;
     }
 
     private boolean addToPeriod(long period, long nanos) {
-        int next = openPeriods.size();
-        while (next > 0 && openPeriods.getLong(next - 2) > period) {
+        int next = openPeriodsEnd;
+        while (next > 0 && openPeriods[next - 2] > period) {
             next -= 2;
         }
-        if (next > 0 && openPeriods.getLong(next - 2) == period) {
-            openPeriods.set(next - 1, openPeriods.getLong(next - 1) + nanos);
+        if (next > 0 && openPeriods[next - 2] == period) {
+            openPeriods[next - 1] += nanos;
             return false;
         }
-        openPeriods.addElements(next, new long[] {period, nanos});
+        openPeriods = LongArrays.grow(openPeriods, Math.max(FIRST_PERIODS_ROOM, openPeriodsEnd + 2));
+        System.arraycopy(openPeriods, next, openPeriods, next + 2, openPeriodsEnd - next);
+        openPeriods[next] = period;
+        openPeriods[next + 1] = nanos;
+        openPeriodsEnd += 2;
         return true;
     }
 }

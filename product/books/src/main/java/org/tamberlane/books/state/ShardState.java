@@ -41,6 +41,7 @@ public final class ShardState {
     private final Periods periods = new Periods(timeline);
     private final Leases leases = new Leases(timeline, catalogue, periods);
     private final Outcomes outcomes = new Outcomes(timeline, leases, periods);
+    private final Prefetch prefetch = new Prefetch(leases);
     private final List<Epoch> restores = new ArrayList<>();
     private Stops stops = Stops.NONE;
 
@@ -69,6 +70,7 @@ public final class ShardState {
             }
             case Command.OpenLease open -> new Result.Answer(open.peer(), leases.add(open.open()));
             case Command.Renew renew -> {
+                prefetch.reports(renew.renewal().lease(), renew.renewal().reports());
                 Message answer = leases.renew(renew.renewal(), renew.allotments(), stops);
                 yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
             }
@@ -185,6 +187,7 @@ public final class ShardState {
     }
 
     private Receipts settle(Notices batch, Consumer<WinRow> winLog) {
+        prefetch.notices(batch.notices());
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
         for (Notice notice : batch.notices()) {
             receipts.add(outcomes.record(notice, campaignOf(notice.bid()), winLog));

@@ -1,0 +1,78 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.Story.DOLLAR;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.pacing.DemandPacer;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Report;
+
+class PacerTest {
+    private final Story story = new Story(10);
+    private final DemandPacer pacer = new DemandPacer();
+    private long sequence;
+
+    @Test
+    void aCampaignsSumsFollowItsCurrentAccounts() throws IOException {
+        Story.Holder first = story.holder().want(4);
+        Story.Holder second = story.holder().want(9);
+        first.bid();
+        first.renew();
+        assertSums(9, true);
+
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        assertSums(9, true);
+
+        story.pass(11_000, first);
+        assertThat(second.granted).isEqualTo(6);
+        assertSums(3, false);
+
+        story.put(Story.campaign(2));
+        assertSums(0, false);
+    }
+
+    /** An urgent want makes the campaign scarce, and the other kind lets it rest. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSpentCampaignGetsMoneyThatComesFreeMuchLater(boolean urgent) {
+        Story.Holder rich = story.holder().want(10);
+        Bid bid = rich.bid();
+        long poor = story.holder().lease;
+        assertThat(pace(30_000, poor, urgent, rich)).isZero();
+        assertThat(story.book().listing().scarce()).isEqualTo(urgent);
+
+        story.lose(bid);
+
+        assertThat(pace(1_500, poor, urgent, rich)).isEqualTo(DOLLAR);
+    }
+
+    /** Returns what the lease has been granted by then. */
+    private long pace(long millis, long lease, boolean urgent, Story.Holder other) {
+        var want = new Report(0, story.book().listing().generation(), 0, 0, 5 * DOLLAR, urgent, 0);
+        for (long left = millis; left > 0; left -= 100) {
+            story.pass(100, other);
+            pacer.review(story.books.state()).forEach(story::apply);
+            sequence++;
+            var renewal =
+                    new Renewal(0, lease, sequence, sequence - 1, 0, false, sequence == 1 ? List.of(want) : List.of());
+            List<Allotment> allotments =
+                    pacer.propose(story.books.state(), story.books.state().lease(lease), renewal);
+            story.apply(new Command.Renew("broker", renewal, allotments));
+        }
+        return story.books.state().lease(lease).heldNanos();
+    }
+
+    private void assertSums(long leasedDollars, boolean wanted) {
+        assertThat(story.book().leasedNanos()).isEqualTo(leasedDollars * DOLLAR);
+        assertThat(story.book().isWanted()).isEqualTo(wanted);
+    }
+}
