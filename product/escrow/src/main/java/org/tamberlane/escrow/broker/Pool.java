@@ -12,6 +12,15 @@ import org.tamberlane.escrow.message.Listing;
  */
 final class Pool extends HeldAccount {
     private static final int RESERVE_SECONDS = 2;
+
+    /** Slow use comes in clumps. So the reserve is also as many bids as the pool has used, within these bounds. */
+    private static final int LEAST_CUSHION_BIDS = 4;
+
+    private static final int MOST_CUSHION_BIDS = 16;
+
+    /** A surplus this small can wait for the next report of what was used. */
+    private static final int WAITING_SURPLUS_BIDS = 8;
+
     private static final long HELD_BACK_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
     private final LoanQueue urgentLoans = new LoanQueue();
@@ -52,19 +61,25 @@ final class Pool extends HeldAccount {
         }
     }
 
-    /** Decides what to ask of the ledger and what to give back, and says whether either changed. */
-    boolean resize(long nowNanos) {
+    /**
+     * Decides what to ask of the ledger and what to give back, and says whether either changed. Each change costs every
+     * replica a report, so small ones are made only when a report is due anyway.
+     */
+    boolean resize(boolean reportIsDue, long nowNanos) {
         long free = freeNanos();
         if (isRecalled()) {
             returnedNanos += free;
             return free > 0;
         }
         boolean scarce = listing().scarce();
-        long reserve = scarce
-                ? 0
-                : RESERVE_SECONDS * recentUse.wholeBidsNanos(listing().bidNanos(), nowNanos);
+        long bid = listing().bidNanos();
+        long flow = scarce ? 0 : recentUse.wholeBidsNanos(bid, nowNanos);
+        long cushion =
+                scarce || usedNanos == 0 ? 0 : Math.clamp(usedNanos, LEAST_CUSHION_BIDS * bid, MOST_CUSHION_BIDS * bid);
+        long reserve = Math.max(RESERVE_SECONDS * flow, cushion);
         long unmet = urgentLoans.unmetNanos() + (scarce ? 0 : standingLoans.unmetNanos());
-        long slack = scarce ? 0 : reserve + listing().bidNanos();
+        long waiting = reportIsDue || usedNanos == 0 ? 0 : WAITING_SURPLUS_BIDS * bid;
+        long slack = scarce ? 0 : RESERVE_SECONDS * flow + bid + waiting;
         boolean surplus = scarce ? free > 0 : free > unmet + reserve + slack;
         if (surplus) {
             returnedNanos += scarce ? free : free - unmet - reserve;
@@ -75,8 +90,9 @@ final class Pool extends HeldAccount {
         if (unmetNanos() == 0) {
             satisfiedNanos = nowNanos;
         }
+        long lowReserve = reportIsDue ? reserve - reserve / 4 : flow;
         // Once the ledger is holding the campaign back, only a much larger want is worth telling it of.
-        long leastSpare = nowNanos - satisfiedNanos > HELD_BACK_NANOS ? -unmetNanos() : reserve / 2;
+        long leastSpare = nowNanos - satisfiedNanos > HELD_BACK_NANOS ? -unmetNanos() : lowReserve;
         boolean reask =
                 spare < leastSpare || (unmetNanos() > 0 && (spare > reserve + slack + unmet || nowUrgent != urgent));
         if (surplus || reask) {

@@ -106,7 +106,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
         while (!reviews.isEmpty() && nowNanos - reviews.getFirst().dueNanos >= 0) {
             Pool pool = reviews.removeFirst().pool;
             pool.underReview = false;
-            pool.resize(nowNanos);
+            pool.resize(true, nowNanos);
             report(pool);
             if (!pool.isIdle(nowNanos)) {
                 reviewLater(pool, nowNanos);
@@ -177,7 +177,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
 
     private void balance(Pool pool, long nowNanos) {
         pool.lend();
-        if (pool.resize(nowNanos)) {
+        if (pool.resize(false, nowNanos)) {
             report(pool);
         }
     }
