@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +27,11 @@ import org.tamberlane.status.StatusFrame;
 /** Gives a {@link Broker} its links and its clock. Only the links' thread touches it. */
 final class BrokerService implements Service {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerService.class);
-    private static final long TICK_MILLIS = 10;
+
+    /** A wake-up costs more than a tick, so a tick follows any message that comes after this long. */
+    private static final long SHORTEST_TICK_NANOS = MILLISECONDS.toNanos(15);
+
+    private static final long LONGEST_TICK_MILLIS = 35;
     private static final long DRAIN_LIMIT_MILLIS = 10_000;
 
     private final Node<BrokerConfig> node;
@@ -35,6 +41,8 @@ final class BrokerService implements Service {
     private final Broker broker;
     private final Map<LedgerConfig, Dialer> dialers = new HashMap<>();
     private final CountDownLatch drained = new CountDownLatch(1);
+    private Future<?> nextTick = CompletableFuture.completedFuture(null);
+    private long tickedNanos = System.nanoTime();
     private volatile boolean ready;
     private volatile int bidderLeases;
 
@@ -68,11 +76,11 @@ final class BrokerService implements Service {
                 .callback(gauge -> gauge.call(bidderLeases))
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
-                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
+                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(ticking(broker::fromBidder)));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet().ledgers());
         node.onReload(fleet -> dial(fleet.ledgers()));
-        var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);
+        thread.execute(() -> Peers.orCrash(this::tick));
     }
 
     /** Follows the fleet file, so that a ledger node can be replaced without restarting the brokers. */
@@ -84,12 +92,25 @@ final class BrokerService implements Service {
         }
         for (LedgerConfig ledger : wanted) {
             dialers.computeIfAbsent(
-                    ledger, _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
+                    ledger,
+                    _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), ticking(broker::fromLedger))));
         }
+    }
+
+    private Peers.Inbox ticking(Peers.Inbox inbox) {
+        return (peer, message, nowNanos) -> {
+            inbox.receive(peer, message, nowNanos);
+            if (nowNanos - tickedNanos >= SHORTEST_TICK_NANOS) {
+                tick();
+            }
+        };
     }
 
     private void tick() {
         long nowNanos = System.nanoTime();
+        tickedNanos = nowNanos;
+        nextTick.cancel(false);
+        nextTick = thread.schedule(() -> Peers.orCrash(this::tick), LONGEST_TICK_MILLIS, MILLISECONDS);
         broker.tick(nowNanos);
         bidderLeases = broker.bidderLeases();
         if (ready != broker.isReady(nowNanos)) {

@@ -26,11 +26,13 @@ final class Traffic {
                 .labelNames("peer")
                 .register(registry);
         bytes = Counter.builder()
+                .withoutExemplars()
                 .name("tamberlane_broker_link_bytes_total")
                 .help("Bytes of messages, before TLS.")
                 .labelNames("peer", "direction")
                 .register(registry);
         dropped = Counter.builder()
+                .withoutExemplars()
                 .name("tamberlane_broker_dropped_messages_total")
                 .help("Messages not sent because their link was down or full.")
                 .labelNames("peer")

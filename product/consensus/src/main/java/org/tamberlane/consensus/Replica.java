@@ -122,12 +122,6 @@ public final class Replica<R> implements Closeable {
                 .toList();
     }
 
-    /** Asks a peer now, and says whether its process seems to be gone. Blocks for up to a few seconds. */
-    public boolean isDead(String peer) {
-        Prober prober = probersByPeer.get(peer);
-        return prober != null && prober.refusesCalls();
-    }
-
     @Override
     public void close() throws IOException {
         running = false;

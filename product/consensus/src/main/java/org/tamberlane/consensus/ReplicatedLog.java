@@ -53,6 +53,13 @@ public final class ReplicatedLog<R> {
                 : OptionalLong.empty();
     }
 
+    /** The term in which this replica has won the election. It can append only once {@link #leadingTerm} says so. */
+    public OptionalLong electedTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeader() && info.getCurrentTerm() == term ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
     /**
      * Appends an entry that counts only if it commits in {@code term}. One thread's entries keep their order. The result
      * comes on the applying thread, once a majority has the entry on disk. After a failure it may still commit.
@@ -103,7 +110,7 @@ public final class ReplicatedLog<R> {
         guard.vouch();
     }
 
-    /** Calls an election now, for a leader that is known to be dead. If it is not, that costs a change of leader. */
+    /** Calls an election now, for a leader that seems to be lost. If it is not, that costs a change of leader. */
     public void standInFor(String leader) throws IOException {
         guard.standInFor(RaftPeerId.valueOf(leader));
     }
@@ -116,6 +123,10 @@ public final class ReplicatedLog<R> {
     /** How long ago this replica last heard from a leader. */
     public Duration leaderSilence() {
         return guard.leaderSilence();
+    }
+
+    public boolean isFitToLead() {
+        return guard.isFitToLead();
     }
 
     public boolean isReplaying() {

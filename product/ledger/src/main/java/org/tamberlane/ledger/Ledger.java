@@ -17,6 +17,9 @@ import org.tamberlane.consensus.ReplicaSettings;
 import org.tamberlane.ledger.link.Inbound;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
+import org.tamberlane.ledger.office.Homecoming;
+import org.tamberlane.ledger.office.LeaderWatch;
+import org.tamberlane.ledger.office.Succession;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.ledger.shard.ShardBooks;
 import org.tamberlane.ledger.shard.ShardLeader;
@@ -38,6 +41,7 @@ public final class Ledger implements Service {
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<WallClock> clocks = new ArrayList<>();
     private final List<Homecoming> homecomings = new ArrayList<>();
+    private final List<LeaderWatch> watches = new ArrayList<>();
     private final List<Succession> successions = new ArrayList<>();
 
     Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
@@ -53,6 +57,7 @@ public final class Ledger implements Service {
         replica = new Replica<>(replicaSettings(node.fleet(), self, snapshotEveryBytes), states, onFailure);
         Inbound inbound = new Inbound(
                 (peer, message) -> shards.get(message.shard()).leader().receive(peer, message),
+                doubt -> watches.get(doubt.shard()).hear(doubt.body()),
                 call -> shards.get(call.shard()).answer(call));
         var settings = new BooksSettings(node.fleet().winWindow(), node.fleet().horizon());
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
@@ -62,9 +67,8 @@ public final class Ledger implements Service {
             leader.start(onFailure);
             var shard = new HostedShard(self.name(), state, log, leader, peers);
             shards.add(shard);
-            var succession = new Succession(node, replica, state.shard());
-            successions.add(succession);
-            peers.onDisconnect(succession::onDisconnect);
+            successions.add(new Succession(node, replica, state.shard()));
+            watches.add(new LeaderWatch(node, state.shard(), log, peers));
             homecomings.add(new Homecoming(node, shard));
             clocks.add(new WallClock(self.name(), shard));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
@@ -85,6 +89,7 @@ public final class Ledger implements Service {
     @Override
     public void drain() throws IOException {
         homecomings.forEach(Homecoming::close);
+        watches.forEach(LeaderWatch::close);
         successions.forEach(Succession::handOver);
         close();
     }
@@ -92,6 +97,7 @@ public final class Ledger implements Service {
     void close() throws IOException {
         admin.stop();
         homecomings.forEach(Homecoming::close);
+        watches.forEach(LeaderWatch::close);
         clocks.forEach(WallClock::close);
         successions.forEach(Succession::close);
         for (HostedShard shard : shards) {

@@ -23,6 +23,7 @@ final class LedgerMetrics {
                 .name(PREFIX + "commit_seconds")
                 .help("On the leader, from appending an entry to applying it.")
                 .labelNames("shard")
+                .withoutExemplars()
                 .classicOnly()
                 .classicUpperBounds(0.01, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2)
                 .register(registry);

@@ -20,7 +20,8 @@ import org.tamberlane.consensus.gate.Poll;
 public final class Prober implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
     private static final Duration WHILE_POLLING = Duration.ofMillis(150);
-    private static final Duration AFTERWARDS = Duration.ofMillis(500);
+    private static final Duration WHILE_UNREACHABLE = Duration.ofMillis(500);
+    private static final Duration AT_REST = Duration.ofSeconds(2);
     private static final int TIMEOUTS_BEFORE_REDIAL = 2;
 
     private final RaftPeerId self;
@@ -44,17 +45,6 @@ public final class Prober implements AutoCloseable {
         return reachable;
     }
 
-    /** Asks now. True only if the connection is refused or broken, as when the process has died; silence is not that. */
-    public boolean refusesCalls() {
-        try {
-            grpc.requestVote(
-                    Messages.probe(self, peer, guards.iterator().next().folder().groupId(), 0));
-            return false;
-        } catch (IOException | StatusRuntimeException e) {
-            return Status.fromThrowable(e).getCode() == Status.Code.UNAVAILABLE;
-        }
-    }
-
     @Override
     public void close() {
         closed = true;
@@ -65,12 +55,19 @@ public final class Prober implements AutoCloseable {
         try {
             while (!closed) {
                 probeShards();
-                boolean polling = guards.stream().anyMatch(guard -> guard.stage() == Gate.Stage.POLLING);
-                Thread.sleep(polling ? WHILE_POLLING : AFTERWARDS);
+                Thread.sleep(pause());
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private Duration pause() {
+        if (guards.stream().anyMatch(guard -> guard.stage() == Gate.Stage.POLLING)) {
+            return WHILE_POLLING;
+        }
+        boolean open = guards.stream().allMatch(guard -> guard.stage() == Gate.Stage.OPEN);
+        return open && reachable ? AT_REST : WHILE_UNREACHABLE;
     }
 
     private void probeShards() {

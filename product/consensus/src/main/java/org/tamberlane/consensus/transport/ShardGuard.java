@@ -182,7 +182,7 @@ public final class ShardGuard {
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
-    private boolean isFitToLead() {
+    public boolean isFitToLead() {
         return stage() == Gate.Stage.OPEN && !isReplaying();
     }
 

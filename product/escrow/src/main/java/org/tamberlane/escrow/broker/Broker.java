@@ -7,7 +7,7 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 
 /**
- * A broker's whole behaviour. One thread calls it, with each message and with a tick about every 10 ms. Times are
+ * A broker's whole behaviour. One thread calls it, with each message and with a tick every 15 to 35 ms. Times are
  * that thread's monotonic clock.
  */
 public final class Broker {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -18,7 +19,11 @@ import org.tamberlane.escrow.message.Receipt;
  * bidder repeats a win until it has a receipt.
  */
 final class NoticeRelay {
-    private static final int BATCH_NOTICES = 4_000;
+    /** Wins leave with the next tick, or as soon as there are this many. */
+    private static final int BATCH_WINS = 64;
+
+    private static final int BATCH_LOSSES = 4_000;
+    private static final long LOSSES_WAIT_NANOS = 100 * Terms.NANOS_PER_MILLI;
     private static final int MOST_NOTICES = 300_000;
     private static final long FORGET_NANOS = 4_000 * Terms.NANOS_PER_MILLI;
 
@@ -32,7 +37,7 @@ final class NoticeRelay {
     private final SequencedMap<Long, Merged> unansweredByBatch = new LinkedHashMap<>();
     private final Map<Boolean, Merged> unsentByOnlyLosses = new HashMap<>();
     private long nextBatch;
-    private long firstUnsent;
+    private @Nullable String leader;
     private int notices;
 
     /** The first batch number is random, so that receipts meant for an earlier process match nothing. */
@@ -41,7 +46,6 @@ final class NoticeRelay {
         this.toLedger = toLedger;
         this.toBidders = toBidders;
         this.nextBatch = firstBatch;
-        this.firstUnsent = firstBatch;
     }
 
     void add(String bidder, Notices batch, long nowNanos) {
@@ -49,33 +53,33 @@ final class NoticeRelay {
         if (notices >= (onlyLosses ? MOST_NOTICES / 10 : MOST_NOTICES)) {
             return;
         }
-        Merged merged = unsentByOnlyLosses.get(onlyLosses);
-        if (merged == null || merged.notices.size() >= BATCH_NOTICES) {
-            merged = new Merged(nowNanos, new ArrayList<>(), new ArrayList<>());
-            unansweredByBatch.put(nextBatch++, merged);
-            unsentByOnlyLosses.put(onlyLosses, merged);
-        }
+        Merged merged = unsentByOnlyLosses.computeIfAbsent(
+                onlyLosses, _ -> new Merged(nowNanos, new ArrayList<>(), new ArrayList<>()));
         merged.parts.add(new Part(bidder, batch.batch(), batch.notices().size()));
         merged.notices.addAll(batch.notices());
         notices += batch.notices().size();
+        if (merged.notices.size() >= (onlyLosses ? BATCH_LOSSES : BATCH_WINS)) {
+            send(onlyLosses);
+        }
     }
 
-    void flush(String leader) {
-        unsentByOnlyLosses.clear();
-        for (; firstUnsent != nextBatch; firstUnsent++) {
-            Merged merged = unansweredByBatch.get(firstUnsent);
-            if (merged != null) {
-                toLedger.send(leader, new Notices(shard, firstUnsent, merged.notices));
-            }
+    void tick(long nowNanos) {
+        while (!unansweredByBatch.isEmpty()
+                && nowNanos - unansweredByBatch.firstEntry().getValue().startedNanos >= FORGET_NANOS) {
+            notices -= unansweredByBatch.pollFirstEntry().getValue().notices.size();
+        }
+        send(false);
+        Merged losses = unsentByOnlyLosses.get(true);
+        if (losses != null && nowNanos - losses.startedNanos >= LOSSES_WAIT_NANOS) {
+            send(true);
         }
     }
 
     /** Gives a new leader what the last one left unanswered. */
-    void resend(String leader) {
-        if (!unansweredByBatch.isEmpty()) {
-            firstUnsent = unansweredByBatch.firstEntry().getKey();
-            flush(leader);
-        }
+    void follow(String newLeader) {
+        leader = newLeader;
+        unansweredByBatch.forEach(
+                (batch, merged) -> toLedger.send(newLeader, new Notices(shard, batch, merged.notices)));
     }
 
     void deliver(Receipts receipts) {
@@ -93,11 +97,14 @@ final class NoticeRelay {
         }
     }
 
-    void forgetOld(long nowNanos) {
-        while (!unansweredByBatch.isEmpty()
-                && nowNanos - unansweredByBatch.firstEntry().getValue().startedNanos >= FORGET_NANOS) {
-            notices -= unansweredByBatch.pollFirstEntry().getValue().notices.size();
-            unsentByOnlyLosses.clear();
+    private void send(boolean onlyLosses) {
+        Merged merged = unsentByOnlyLosses.remove(onlyLosses);
+        if (merged != null) {
+            long batch = nextBatch++;
+            unansweredByBatch.put(batch, merged);
+            if (leader != null) {
+                toLedger.send(leader, new Notices(shard, batch, merged.notices));
+            }
         }
     }
 }

@@ -133,12 +133,11 @@ final class ShardBroker {
             }
             treasury.tick(nowNanos);
         }
-        notices.forgetOld(nowNanos);
+        notices.tick(nowNanos);
         sendDefinitions();
         if (leader == null) {
             return;
         }
-        notices.flush(leader);
         definitionReader.fetchIfBehind(toLedger, leader, nowNanos);
         if (treasury == null) {
             if (!draining && nowNanos - nextOpenNanos >= 0) {
@@ -146,7 +145,7 @@ final class ShardBroker {
                 toLedger.send(leader, new Open(shard, openNonce, name, region));
             }
         } else if (treasury.isRenewalDue(nowNanos)) {
-            toLedger.send(leader, treasury.renew(listings.lastSequence(), treasury.isClosing(), nowNanos));
+            renew(treasury, leader, nowNanos);
         }
     }
 
@@ -169,6 +168,10 @@ final class ShardBroker {
         return treasury == null ? 0 : treasury.bidderLeases();
     }
 
+    private void renew(Treasury held, String ledger, long nowNanos) {
+        toLedger.send(ledger, held.renew(listings.lastSequence(), held.isClosing(), nowNanos));
+    }
+
     /** About one full page a tick. A hundred at once would hold up every renewal for longer than a permit. */
     private void sendDefinitions() {
         for (long bytes = 0; bytes < Definitions.PAGE_BYTES && !fetchesByBidder.isEmpty(); ) {
@@ -186,10 +189,12 @@ final class ShardBroker {
             return;
         }
         if (term != leaderTerm || !ledger.equals(leader)) {
-            notices.resend(ledger);
             if (treasury != null) {
                 treasury.onGrantorChanged();
+                // Ahead of the notices, which may take a while to cross.
+                renew(treasury, ledger, nowNanos);
             }
+            notices.follow(ledger);
         }
         leader = ledger;
         leaderTerm = term;

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.wire.Wire;
@@ -15,6 +16,7 @@ import org.tamberlane.node.link.LinkListener;
 public final class Inbound implements LinkListener, Outbox {
     private final Map<String, Link> linksByPeer = new ConcurrentHashMap<>();
     private final BiConsumer<String, Message> onMessage;
+    private final Consumer<PeerCall> onDoubt;
     private final CallHandler onCall;
 
     /** Carries out another ledger node's call, on a thread of its own. */
@@ -22,8 +24,9 @@ public final class Inbound implements LinkListener, Outbox {
         byte[] answer(PeerCall call) throws IOException, InterruptedException;
     }
 
-    /** @param onMessage called on the links' thread, so it must not block */
-    public Inbound(BiConsumer<String, Message> onMessage, CallHandler onCall) {
+    /** {@code onMessage} and {@code onDoubt} are called on the links' thread, so they must not block. */
+    public Inbound(BiConsumer<String, Message> onMessage, Consumer<PeerCall> onDoubt, CallHandler onCall) {
+        this.onDoubt = onDoubt;
         this.onMessage = onMessage;
         this.onCall = onCall;
     }
@@ -50,7 +53,11 @@ public final class Inbound implements LinkListener, Outbox {
     public void received(Link link, byte[] frame) {
         if (PeerCall.isOne(frame)) {
             PeerCall call = PeerCall.decode(frame);
-            Thread.startVirtualThread(() -> link.send(answer(call).encode()));
+            if (call.kind() == PeerCall.Kind.DOUBT) {
+                onDoubt.accept(call);
+            } else {
+                Thread.startVirtualThread(() -> link.send(answer(call).encode()));
+            }
         } else {
             onMessage.accept(link.peer(), Wire.decode(frame));
         }

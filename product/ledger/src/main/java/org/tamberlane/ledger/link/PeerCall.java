@@ -22,7 +22,9 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body) {
         /** To any replica: send win log blocks from an offset. */
         FETCH_WINS,
         /** To the leader: hand the shard to the named replica. */
-        HAND_OVER
+        HAND_OVER,
+        /** To every follower, and never answered: the sender has stopped hearing the leader. */
+        DOUBT
     }
 
     static boolean isOne(byte[] frame) {

@@ -12,7 +12,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.link.Link;
@@ -22,7 +21,7 @@ import org.tamberlane.node.link.LinkListener;
 public final class Peers {
     private final Map<String, Link> linksByName = new ConcurrentHashMap<>();
     private final Map<Long, Waiting> waitingById = new ConcurrentHashMap<>();
-    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong lastId = new AtomicLong();
 
     private record Waiting(Link link, CompletableFuture<PeerCall> answer) {}
@@ -35,8 +34,8 @@ public final class Peers {
         }
     }
 
-    /** Hears the name of each peer whose link breaks, on the links' thread. */
-    public void onDisconnect(Consumer<String> listener) {
+    /** Hears of each link that breaks, on the links' thread. */
+    public void onDisconnect(Runnable listener) {
         disconnectListeners.add(listener);
     }
 
@@ -70,12 +69,10 @@ public final class Peers {
         }
     }
 
-    /** Makes a call and ignores its answer. */
-    public void tell(String peer, PeerCall.Kind kind, int shard, byte[] body) throws IOException {
+    /** Makes a call and ignores any answer. Returns false if the link is closed or full. */
+    public boolean tell(String peer, PeerCall.Kind kind, int shard, byte[] body) {
         Link link = linksByName.get(peer);
-        if (link == null || !link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body).encode())) {
-            throw new IOException("the link to " + peer + " is closed or full");
-        }
+        return link != null && link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body).encode());
     }
 
     private final class Answers implements LinkListener {
@@ -105,7 +102,7 @@ public final class Peers {
         @Override
         public void closed(Link link) {
             linksByName.remove(peer, link);
-            disconnectListeners.forEach(listener -> listener.accept(peer));
+            disconnectListeners.forEach(Runnable::run);
             waitingById.values().stream()
                     .filter(waiting -> waiting.link().equals(link))
                     .forEach(waiting -> waiting.answer().completeExceptionally(new IOException("link closed")));

@@ -87,8 +87,8 @@ public final class HostedShard implements Shard {
         String leaderName = leaderName();
         if (leaderName.equals(self)) {
             leader.report(time);
-        } else {
-            peers.tell(leaderName, PeerCall.Kind.SUBMIT, books.shard(), CommandCodec.encode(List.of(time)));
+        } else if (!peers.tell(leaderName, PeerCall.Kind.SUBMIT, books.shard(), CommandCodec.encode(List.of(time)))) {
+            throw new IOException("no link to " + leaderName);
         }
     }
 
@@ -157,7 +157,7 @@ public final class HostedShard implements Shard {
                 log.handOver(new WireReader(call.body()).text());
                 yield new byte[0];
             }
-            case DONE, FAILED -> throw new IOException("an answer is not a call");
+            case DONE, FAILED, DOUBT -> throw new IOException(call.kind() + " is not a call");
         };
     }
 

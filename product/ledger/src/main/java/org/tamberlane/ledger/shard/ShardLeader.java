@@ -29,20 +29,20 @@ import org.tamberlane.ledger.link.Inbound;
 /** Runs the books' {@link Leader} for as long as this replica leads the shard, on a thread of its own. */
 public final class ShardLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
-    /** One entry a tick. An entry costs the replicas more CPU than the wins in it do, up to several hundred. */
-    private static final Duration TICK = Duration.ofMillis(40);
-
     /** After an entry of this size, more may be waiting, so the next comes sooner. */
-    private static final int LARGE_ENTRY_BYTES = 150_000;
+    private static final int LARGE_ENTRY_BYTES = 400_000;
+
+    /** The brokers' permits may be about to run out, so a new leader answers as soon as it can. */
+    private static final long NEW_OFFICE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long ANNOUNCE_NANOS = Duration.ofMillis(250).toNanos();
-    /** About a second's worth. Past it, messages wait in the leader's backlog, where renewals go first. */
+    /** Half a second's worth, or more. Past it, messages wait in the leader's backlog, where renewals go first. */
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
     /** More would only queue in the log, where the renewals behind them could not get past. */
     private static final int MOST_NOTICES_IN_FLIGHT = 60_000;
 
-    private static final int MOST_MESSAGES_WAITING = 4096;
+    private static final int MOST_MESSAGES_WAITING = 16_384;
 
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
@@ -51,16 +51,19 @@ public final class ShardLeader {
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
     private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
+    private final Cadence cadence = new Cadence();
     private final AtomicInteger entriesInFlight = new AtomicInteger();
     private final AtomicInteger noticesInFlight = new AtomicInteger();
     private volatile @Nullable Office office;
     private volatile boolean closed;
     private long announcedNanos;
-    private boolean lastEntryWasLarge;
+    private long announcedTerm;
+    private long polledNanos;
+    private volatile boolean elected;
 
     private record Received(String peer, Message message) {}
 
-    private record Office(long term, Leader leader) {}
+    private record Office(long term, Leader leader, long sinceNanos) {}
 
     public ShardLeader(
             ShardBooks books,
@@ -76,11 +79,16 @@ public final class ShardLeader {
     }
 
     public void start(Consumer<Throwable> onFailure) {
+        log.onNewLeader(cadence::hurry);
         Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
             try {
                 while (!closed) {
                     tick();
-                    Thread.sleep(lastEntryWasLarge ? TICK.dividedBy(2) : TICK);
+                    if (elected) {
+                        cadence.awaitEntryAfter(polledNanos);
+                    } else {
+                        cadence.awaitElection();
+                    }
                 }
             } catch (InterruptedException | RuntimeException | Error e) {
                 onFailure.accept(e);
@@ -90,8 +98,8 @@ public final class ShardLeader {
 
     /** Takes a broker's message, or drops it: the broker repeats whatever gets no answer. */
     public void receive(String peer, Message message) {
-        if (office != null) {
-            var _ = inbox.offer(new Received(peer, message));
+        if (elected && inbox.offer(new Received(peer, message))) {
+            cadence.count(message);
         }
     }
 
@@ -114,20 +122,39 @@ public final class ShardLeader {
     }
 
     private void tick() {
-        lastEntryWasLarge = false;
+        polledNanos = System.nanoTime();
+        OptionalLong term = log.electedTerm();
+        elected = term.isPresent();
         Office held = holdOffice();
-        if (held == null) {
+        if (term.isEmpty()) {
             inbox.clear();
             return;
         }
-        if (System.nanoTime() - announcedNanos >= ANNOUNCE_NANOS) {
-            announcedNanos = System.nanoTime();
-            brokers.broadcast(new Message.Leads(books.shard(), held.term()));
+        announce(term.getAsLong());
+        if (held == null || polledNanos - held.sinceNanos() < NEW_OFFICE_NANOS) {
+            cadence.hurry();
         }
+        if (held != null) {
+            appendNextEntry(held);
+        }
+    }
+
+    /** From the election on, so that the brokers' renewals travel while the term's first entry commits. */
+    private void announce(long term) {
+        if (term != announcedTerm || System.nanoTime() - announcedNanos >= ANNOUNCE_NANOS) {
+            announcedTerm = term;
+            announcedNanos = System.nanoTime();
+            brokers.broadcast(new Message.Leads(books.shard(), term));
+        }
+    }
+
+    private void appendNextEntry(Office held) {
         List<Command> entry = books.withBooks(_ -> nextEntry(held.leader()));
         if (!entry.isEmpty()) {
             byte[] bytes = CommandCodec.encode(entry);
-            lastEntryWasLarge = bytes.length > LARGE_ENTRY_BYTES;
+            if (bytes.length > LARGE_ENTRY_BYTES) {
+                cadence.hurry();
+            }
             int notices = entry.stream()
                     .mapToInt(command -> command instanceof Command.Settle batch
                             ? batch.notices().notices().size()
@@ -150,7 +177,8 @@ public final class ShardLeader {
         List<Command> entry = new ArrayList<>();
         if (entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT) {
             wallTimeByReplica.keySet().forEach(replica -> entry.add(wallTimeByReplica.remove(replica)));
-            entry.addAll(leader.poll(System.nanoTime(), MOST_NOTICES_IN_FLIGHT - noticesInFlight.get()));
+            polledNanos = System.nanoTime();
+            entry.addAll(leader.poll(polledNanos, MOST_NOTICES_IN_FLIGHT - noticesInFlight.get()));
         }
         return entry;
     }
@@ -172,9 +200,9 @@ public final class ShardLeader {
     private void takeOffice(long term) {
         if (!books.awaitsRestore()) {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
-            announcedNanos = System.nanoTime() - ANNOUNCE_NANOS;
+            long nowNanos = System.nanoTime();
             office = books.withBooks(
-                    now -> new Office(term, new Leader(now, settings, new DemandPacer(), brokers, System.nanoTime())));
+                    now -> new Office(term, new Leader(now, settings, new DemandPacer(), brokers, nowNanos), nowNanos));
         } else if (entriesInFlight.get() == 0 && books.awaitsRestore()) {
             var _ = append(term, CommandCodec.encode(List.of(new Command.Restore(System.currentTimeMillis()))));
         }

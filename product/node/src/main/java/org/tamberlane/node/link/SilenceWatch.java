@@ -2,7 +2,6 @@ package org.tamberlane.node.link;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class SilenceWatch extends ChannelInboundHandlerAdapter {
-    private static final long TICK_MILLIS = 500;
-    private static final int SILENT_TICKS_ALLOWED = 5;
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int SILENT_TICKS_ALLOWED = 2;
 
     private final Runnable heartbeat;
     private int silentTicks;
@@ -23,9 +22,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        Future<?> ticks = context.executor()
-                .scheduleWithFixedDelay(() -> tick(context), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        context.channel().closeFuture().addListener(_ -> ticks.cancel(false));
+        scheduleTick(context);
         context.fireChannelActive();
     }
 
@@ -35,11 +32,18 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(bytes);
     }
 
+    /** On the next whole second, so that one wake-up serves all of a process's links. */
+    private void scheduleTick(ChannelHandlerContext context) {
+        long waitNanos = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
+        context.executor().schedule(() -> tick(context), waitNanos, TimeUnit.NANOSECONDS);
+    }
+
     private void tick(ChannelHandlerContext context) {
         if (++silentTicks > SILENT_TICKS_ALLOWED) {
             context.close();
-        } else {
+        } else if (context.channel().isActive()) {
             heartbeat.run();
+            scheduleTick(context);
         }
     }
 }

@@ -1,4 +1,4 @@
-package org.tamberlane.ledger;
+package org.tamberlane.ledger.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

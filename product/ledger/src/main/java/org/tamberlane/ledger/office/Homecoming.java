@@ -1,4 +1,4 @@
-package org.tamberlane.ledger;
+package org.tamberlane.ledger.office;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import org.tamberlane.node.config.LedgerConfig;
  * Brings a shard's leadership to the region with the most replicas, where a majority needs the fewest distant ones. One
  * node there asks for it, once it has kept up for a while under a leader elsewhere.
  */
-final class Homecoming {
+public final class Homecoming {
     private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
     private static final Duration CHECK = Duration.ofSeconds(1);
 
@@ -30,7 +30,7 @@ final class Homecoming {
     private final HostedShard shard;
     private final Thread thread;
 
-    Homecoming(Node<LedgerConfig> node, HostedShard shard) {
+    public Homecoming(Node<LedgerConfig> node, HostedShard shard) {
         this.node = node;
         this.shard = shard;
         this.thread = Thread.startVirtualThread(this::watch);
@@ -50,7 +50,7 @@ final class Homecoming {
         return home.contains(leader) ? null : home.get(shard % home.size());
     }
 
-    void close() {
+    public void close() {
         thread.interrupt();
     }
 

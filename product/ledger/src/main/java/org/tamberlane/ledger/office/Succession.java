@@ -1,30 +1,22 @@
-package org.tamberlane.ledger;
+package org.tamberlane.ledger.office;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
- * Moves a shard's leadership sooner than an election time-out would. A leader hands it over when it stops, and when its
- * disk is slow: it commits nothing that it has not written itself, yet its heartbeats would keep it in office. And when
- * a leader's process dies, its links break at once, so the next in line stands before the brokers' permits run out.
+ * Has a leader hand its shard over when it stops, and when its disk is slow: it commits nothing that it has not written
+ * itself, yet its heartbeats would keep it in office.
  */
-final class Succession {
+public final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
-    /** Lets the leader's last entries arrive, so that the candidate has them. */
-    private static final Duration LAST_ENTRIES = Duration.ofMillis(50);
-    /** Long enough for one candidate's request to reach the next in line. */
-    private static final Duration TURN = Duration.ofMillis(350);
-
     private static final Duration SLOW_WRITE = Duration.ofMillis(500);
     private static final int SLOW_WRITES_IN_A_ROW = 4;
     /** If every disk is slow, leadership must not go round and round. */
@@ -35,9 +27,8 @@ final class Succession {
     private final ReplicatedLog<?> log;
     private final Replica<?> replica;
     private final Thread diskWatch;
-    private volatile boolean closed;
 
-    Succession(Node<LedgerConfig> node, Replica<?> replica, int shard) {
+    public Succession(Node<LedgerConfig> node, Replica<?> replica, int shard) {
         this.node = node;
         this.shard = shard;
         this.log = replica.log(shard);
@@ -46,8 +37,13 @@ final class Succession {
     }
 
     /** Does nothing unless this node leads the shard. */
-    void handOver() {
-        for (String successor : lineOfSuccession(node.self().name())) {
+    public void handOver() {
+        List<String> successors = line(
+                        node.fleet().ledgers(), node.self().name(), log.status().members())
+                .stream()
+                .filter(replica.reachablePeers()::contains)
+                .toList();
+        for (String successor : successors) {
             if (!node.self().name().equals(log.status().leader())) {
                 return;
             }
@@ -60,51 +56,20 @@ final class Succession {
         }
     }
 
-    void onDisconnect(String peer) {
-        LogStatus status = log.status();
-        // A link that ends after a silence was cut, and this node may be the one that is cut off.
-        if (peer.equals(status.leader()) && log.leaderSilence().compareTo(TURN) < 0) {
-            Thread.startVirtualThread(() -> standIfNobodyDoes(peer, status.term()));
-        }
-    }
-
-    void close() {
-        closed = true;
+    public void close() {
         diskWatch.interrupt();
     }
 
-    private void standIfNobodyDoes(String leader, long term) {
-        try {
-            int place = lineOfSuccession(leader).indexOf(node.self().name());
-            long turnNanos = System.nanoTime()
-                    + LAST_ENTRIES.plus(TURN.multipliedBy(place)).toNanos();
-            if (place < 0 || !replica.isDead(leader)) {
-                return;
-            }
-            TimeUnit.NANOSECONDS.sleep(turnNanos - System.nanoTime());
-            if (!closed && log.status().term() == term) {
-                LOG.info("{} has died; standing for shard {}", leader, shard);
-                log.standInFor(leader);
-            }
-        } catch (IOException | InterruptedException e) {
-            LOG.info("Not standing for shard {}: {}", shard, e.getMessage());
-        }
-    }
-
     /** The leader's neighbours come first: they are as near as it is to the other replicas and to the brokers. */
-    private List<String> lineOfSuccession(String leader) {
-        List<LedgerConfig> ledgers = node.fleet().ledgers();
+    static List<String> line(List<LedgerConfig> ledgers, String leader, List<String> members) {
         List<String> region = ledgers.stream()
                 .filter(each -> each.name().equals(leader))
                 .map(LedgerConfig::region)
                 .toList();
-        List<String> reachable = replica.reachablePeers();
         return ledgers.stream()
                 .sorted(Comparator.comparing(each -> !region.contains(each.region())))
                 .map(LedgerConfig::name)
-                .filter(name -> !name.equals(leader)
-                        && (reachable.contains(name) || name.equals(node.self().name())))
-                .filter(log.status().members()::contains)
+                .filter(name -> !name.equals(leader) && members.contains(name))
                 .toList();
     }
 

@@ -1,0 +1,128 @@
+package org.tamberlane.ledger.office;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.LogStatus;
+import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.ledger.link.PeerCall;
+import org.tamberlane.ledger.link.Peers;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.LedgerConfig;
+
+/**
+ * Replaces a lost leader before the brokers' permits run out, which Raft's own time-out is too slow for. A follower
+ * that stops hearing the leader tells the others, and the one that their {@link Doubts} choose calls an election. A
+ * mistake costs only a change of leader, and if nobody is chosen the time-out still applies.
+ */
+public final class LeaderWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
+
+    /** Twice the longest that a leader leaves between messages. */
+    private static final Duration SILENCE = Duration.ofMillis(250);
+
+    /** A dead process's links break at once. This lets its last entries arrive. */
+    private static final Duration SILENCE_WITHOUT_LINK = Duration.ofMillis(50);
+
+    /** Long enough for the furthest follower to miss the leader too, and to be heard. */
+    private static final Duration CONFERRING = Duration.ofMillis(150);
+
+    /** A newer leader is not doubted for silence alone. If all nodes stall often, leadership must not go round. */
+    private static final Duration SETTLING_IN = Duration.ofSeconds(10);
+
+    private static final Duration REPEAT = Duration.ofMillis(50);
+
+    private final Node<LedgerConfig> node;
+    private final int shard;
+    private final ReplicatedLog<?> log;
+    private final Peers peers;
+    private final Doubts doubts = new Doubts();
+    private final Semaphore brokenLinks = new Semaphore(0);
+    private final Thread thread;
+    private volatile long newLeaderNanos = System.nanoTime();
+
+    public LeaderWatch(Node<LedgerConfig> node, int shard, ReplicatedLog<?> log, Peers peers) {
+        this.node = node;
+        this.shard = shard;
+        this.log = log;
+        this.peers = peers;
+        log.onNewLeader(() -> newLeaderNanos = System.nanoTime());
+        peers.onDisconnect(brokenLinks::release);
+        this.thread = Thread.ofPlatform().name("leader-watch-" + shard).daemon().start(this::watch);
+    }
+
+    /** Takes the body of another follower's {@link PeerCall.Kind#DOUBT}. */
+    public void hear(byte[] doubt) {
+        doubts.hear(Doubt.decode(doubt), System.nanoTime());
+    }
+
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void watch() {
+        try {
+            while (true) {
+                LogStatus status = log.status();
+                String leader = status.leader();
+                Duration patience = SILENCE;
+                if (leader != null && !leader.equals(node.self().name())) {
+                    patience = patienceWith(leader).minus(log.leaderSilence());
+                    if (!patience.isPositive()) {
+                        doubt(leader, status);
+                    }
+                }
+                var _ = brokenLinks.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Duration patienceWith(String leader) {
+        if (!peers.connected().contains(leader)) {
+            return SILENCE_WITHOUT_LINK;
+        }
+        return SILENCE.plusNanos(Math.max(0, newLeaderNanos + SETTLING_IN.toNanos() - System.nanoTime()));
+    }
+
+    /** Returns when the leader is heard again, or its term is over. */
+    private void doubt(String leader, LogStatus status) throws InterruptedException {
+        String self = node.self().name();
+        List<String> line = Succession.line(node.fleet().ledgers(), leader, status.members());
+        long startNanos = System.nanoTime();
+        for (Duration doubted = Duration.ZERO;
+                log.status().term() == status.term() && log.leaderSilence().compareTo(doubted) > 0;
+                doubted = Duration.ofNanos(System.nanoTime() - startNanos)) {
+            tell(line, new Doubt(self, status.term(), log.lastIndex(), log.isFitToLead()));
+            if (doubted.compareTo(CONFERRING) >= 0
+                    && doubts.successor(status.term(), line, System.nanoTime()).equals(Optional.of(self))) {
+                standInFor(leader);
+            }
+            Thread.sleep(REPEAT);
+        }
+    }
+
+    private void tell(List<String> followers, Doubt doubt) {
+        doubts.hear(doubt, System.nanoTime());
+        for (String follower : followers) {
+            if (!follower.equals(doubt.replica())) {
+                var _ = peers.tell(follower, PeerCall.Kind.DOUBT, shard, doubt.encode());
+            }
+        }
+    }
+
+    private void standInFor(String leader) {
+        LOG.info("Most replicas have lost {}; standing for shard {}", leader, shard);
+        try {
+            log.standInFor(leader);
+        } catch (IOException e) {
+            LOG.info("Not standing for shard {}: {}", shard, e.getMessage());
+        }
+    }
+}
