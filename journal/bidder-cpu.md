@@ -50,9 +50,27 @@ campaigns, against 0.02 otherwise. Those waves are our best guess at why a bidde
 Counting 4 while money is scarce moved spend in `simulate-delivery` by at most 0.13 points, at 10 and at 600 bidders.
 The step to 90% has not been run again since.
 
+## The second pass
+
+Reading, the index, the collector and the sockets each have a file of their own: [request-reader.md](request-reader.md),
+[campaign-index.md](campaign-index.md), [bidder-start-up.md](bidder-start-up.md) and [socket-rounds.md](socket-rounds.md). G1, rejected
+above, won once a request left less garbage. These changes were too small to time apart on the shared machine, so we counted what they remove:
+
+| Change | Counted |
+|---|---|
+| Stop counting misses that have brought no money for a second (`2b40abf`) | A fresh bidder made 1.3–1.5 refused reservations a request for its first 28 s, and 0.17 afterwards. Delivery in six simulated cases moved by at most 0.2 points, and bidders' reports fell by 13% |
+| Remember what each bid URL means (`b7c867a`) | Parsing the target was 500 of a request's 1,400 bytes of garbage |
+| Hold small batches of notices (`f49ea02`) | From up to 200 messages a second a bidder to about 45. Sending and receiving them was half of the links thread |
+
+Counting 4 misses for scarce money had not cured the waves, as we had assumed. Every slice starts by counting 64, and a campaign whose
+money is all in bids is never marked scarce, since nobody holds any to give back.
+
+The URL is compared in constant time, as it holds a key. A hash map would have been shorter, and would have leaked through timing.
+
+Not done, at about 1% each in the profile: the revision and the price kept in the slice and not in its listing, metrics for each thread,
+and signing without garbage (about 450 bytes a request), which would need a second encoder for the token.
+
 ## Still slow
 
-- A bulk edit of 40,000 campaigns stalls answers for two seconds when four bidders index it on the same 16 vCPUs, with p99 near 100 ms. Whether
-  the cause is the shared processors or the collector is not known.
-- A guarded send takes about 60% longer than a plain no-bid's, though it also carries more bytes.
-- The ledgers use about one core between them at any load, which is 40% of all CPU at 25,000 requests a second and 15% at 240,000.
+- The kernel is now about half of a bidder's CPU. On loopback, a third of that is the receiver's side of each answer.
+- A guarded send takes about a quarter longer than a plain no-bid's, though it also carries more bytes.

@@ -40,7 +40,9 @@ overstates by up to a tick.
 That needs no estimate of capacity: the loop serves in full for as long as it can afford to. It applies only when the last
 two turns saw 64 requests. Without that, a lone request with a long `tmax` would be shed after any hiccup.
 
-**A limit of that rule.** It assumes that answering faster shortens the queue. A closed-loop client refills it at once, so when
+A second rule, by the length of a turn, came later: see [socket-rounds.md](socket-rounds.md#shedding-by-the-length-of-a-turn).
+
+**A limit of the first rule.** It assumes that answering faster shortens the queue. A closed-loop client refills it at once, so when
 one pass over the busy connections takes over 35 ms, nearly everything is shed. `wrk` against one thread, on a machine
 oversubscribed eightfold: with 64 connections 99% of answers were bids, with 2,000 (a pass of 150 ms, past any usual deadline)
 0.3%, and with 64 again 98%. Open-loop load agrees. At 130% of capacity the bidder made 11% more bids than at 100%. At 300% it could not even
