@@ -40,9 +40,6 @@ public final class Auctioneer<T> {
     private final FunnelSampler sampler;
     private final ResponseWriter<T> writer;
 
-    @SuppressWarnings("UnusedVariable")
-    private int fetched;
-
     private boolean requestIsValid;
     private String problem = "";
     private NoBidReason noBidReason = NoBidReason.NO_FUNDED_MATCH;
@@ -159,8 +156,6 @@ public final class Auctioneer<T> {
         refusedSlots.clear();
         candidates.start(index, opportunity, fundedSlots);
         for (IndexedCampaign<T> campaign = candidates.next(); campaign != null; campaign = candidates.next()) {
-            long[] words = campaign.rules.words;
-            fetched = (int) (words[words.length / 2] + words[words.length - 1]) + campaign.texts.fetch() + buyer.fetch(campaign.attachment);
             if (!campaign.rules.match(opportunity, random, fit)) {
                 continue;
             }

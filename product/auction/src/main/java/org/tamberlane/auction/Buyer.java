@@ -16,11 +16,6 @@ public interface Buyer<T> {
      */
     long[] fundedSlots();
 
-    /** Reads what {@link #reserve} will need, so that its cache misses overlap the match's. The result means nothing. */
-    default int fetch(T campaign) {
-        return 0;
-    }
-
     /** Sets {@link Bid#costNanos()} aside. After {@code true} the bid is in the response; after {@code false} it is not. */
     boolean reserve(Bid<T> bid);
 

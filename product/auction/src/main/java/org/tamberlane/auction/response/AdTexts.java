@@ -54,11 +54,6 @@ public final class AdTexts {
         nativeMarkups = markups;
     }
 
-    /** Reads the start, so that it is in the cache when needed. The result means nothing. */
-    public int fetch() {
-        return intAt(0);
-    }
-
     /** Points {@code id} at the creative's id, and returns it. */
     public Text creativeId(int creative, Text id) {
         int piece = intAt(creative * Integer.BYTES);
