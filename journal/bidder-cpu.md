@@ -58,12 +58,12 @@ above, won once a request left less garbage. These changes were too small to tim
 
 | Change | Counted |
 |---|---|
-| Stop counting misses that have brought no money for a second (`2b40abf`) | A fresh bidder made 1.3–1.5 refused reservations a request for its first 28 s, and 0.17 afterwards. Delivery in six simulated cases moved by at most 0.2 points, and bidders' reports fell by 13% |
+| Stop counting misses that have brought no money for a second (`2b40abf`) | Before it, a fresh bidder made 1.3–1.5 refused reservations a request for its first 28 s, and 0.17 afterwards. Delivery in six simulated cases moved by at most 0.2 points, and bidders' reports fell by 13% |
 | Remember what each bid URL means (`b7c867a`) | Parsing the target was 500 of a request's 1,400 bytes of garbage |
 | Hold small batches of notices (`f49ea02`) | From up to 200 messages a second a bidder to about 45. Sending and receiving them was half of the links thread |
 
 Counting 4 misses for scarce money had not cured the waves, as we had assumed. Every slice starts by counting 64, and a campaign whose
-money is all in bids is never marked scarce, since nobody holds any to give back.
+money is all in bids is not marked scarce, since nobody holds any to give back.
 
 The URL is compared in constant time, as it holds a key. A hash map would have been shorter, and would have leaked through timing.
 

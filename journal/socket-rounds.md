@@ -57,7 +57,7 @@ all later ones shared them.
 
 - Netty takes a socket out of epoll when asked to watch nothing, and then can't put it back. A connection that was held back never
   resumed. The pipelining test caught it. A paused socket now asks for edge triggering alone.
-- Sampling every 300 µs made the profiled bidder 60% dearer than the one beside it, since each timer interrupt leaves the virtual
+- Sampling every 300 µs made the profiled bidder up to half as dear again, since each timer interrupt leaves the virtual
   machine. The first profiles overstated the kernel for that reason.
 
 ## Shedding by the length of a turn
