@@ -91,7 +91,7 @@ final class Bidder implements Service {
         BidderTemplate template = node.fleet().bidders();
         return new ListenerSettings(
                 self.listenOn(self.bidPort()).resolve(),
-                https == null ? null : https.load(),
+                https == null ? null : https.loadForNetty(),
                 self.threads(),
                 Auctioneer.MAX_BODY_BYTES,
                 template.idleTimeout(),

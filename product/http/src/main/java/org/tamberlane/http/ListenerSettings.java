@@ -1,8 +1,8 @@
 package org.tamberlane.http;
 
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ListenerSettings(
         InetSocketAddress address,
-        @Nullable SSLContext tls,
+        @Nullable SslContext tls,
         int threads,
         int maxBodyBytes,
         Duration idleTimeout,

@@ -19,6 +19,7 @@ import org.tamberlane.http.arrival.Gathering;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.framing.BufferBudget;
+import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.http.guard.DeadlineRing;
 import org.tamberlane.http.socket.ChannelSocket;
@@ -49,6 +50,7 @@ final class Worker {
     private final ListenerSettings settings;
     private final BufferBudget budget;
     private final @Nullable DeadlineRing ring;
+    private final Gunzip gunzip = new Gunzip();
     private final Set<Connection> connections = new HashSet<>();
     private @Nullable RequestReader spareReader;
     private volatile boolean draining;
@@ -98,7 +100,7 @@ final class Worker {
     RequestReader lendReader() {
         RequestReader reader = spareReader;
         spareReader = null;
-        return reader != null ? reader : new RequestReader(settings.maxBodyBytes(), budget);
+        return reader != null ? reader : new RequestReader(settings.maxBodyBytes(), budget, gunzip);
     }
 
     void takeBack(RequestReader reader) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.tamberlane.http.RawClient.post;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayInputStream;
@@ -56,6 +58,7 @@ class HttpListenerTest {
     private final Semaphore frozen = new Semaphore(0);
     private final Semaphore thaw = new Semaphore(0);
     private final List<RawClient> clients = new ArrayList<>();
+    private final List<Socket> tcpSockets = new ArrayList<>();
     private HttpListener listener;
 
     @BeforeEach
@@ -125,7 +128,7 @@ class HttpListenerTest {
     void answersAClientThatHasClosedItsSide() throws Exception {
         RawClient client = connect().send(post("/defer", "", ""));
         Consumer<Answer> answer = deferred.take();
-        client.socket.shutdownOutput();
+        tcpSockets.getLast().shutdownOutput(); // Below TLS, whose own close_notify ends both directions.
         answer.accept(Answer.NO_CONTENT);
         assertThat(client.read().status()).isEqualTo(204);
     }
@@ -306,14 +309,13 @@ class HttpListenerTest {
     }
 
     private HttpListener start(Duration idleTimeout) throws Exception {
-        SSLContext tls = null;
+        SslContext tls = null;
         if (https) {
             var certificate = new CertificateBuilder()
                     .subject("CN=localhost")
                     .setIsCertificateAuthority(true)
                     .buildSelfSigned();
-            tls = SSLContext.getInstance("TLS");
-            tls.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
+            tls = SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build();
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
@@ -323,6 +325,7 @@ class HttpListenerTest {
     private RawClient connect() throws Exception {
         Socket socket =
                 new Socket(listener.address().getAddress(), listener.address().getPort());
+        tcpSockets.add(socket);
         if (https) {
             SSLContext tls = SSLContext.getInstance("TLS");
             tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);

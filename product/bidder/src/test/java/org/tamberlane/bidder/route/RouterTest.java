@@ -28,6 +28,7 @@ import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.BufferBudget;
+import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.RequestReader;
 
 /** The request path over a real index and wallet, with a client that the test controls. */
@@ -182,7 +183,7 @@ class RouterTest {
         byte[] bytes = ("POST " + target + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n"
                         + body)
                 .getBytes(UTF_8);
-        var reader = new RequestReader(1 << 20, new BufferBudget(0));
+        var reader = new RequestReader(1 << 20, new BufferBudget(0), new Gunzip());
         reader.feed(bytes, bytes.length);
         router.handle(reader.peek(), client);
         return client;

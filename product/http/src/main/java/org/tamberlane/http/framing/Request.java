@@ -2,10 +2,7 @@ package org.tamberlane.http.framing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, viewed where it was read. It is valid only until its reader moves on. */
@@ -18,12 +15,14 @@ public final class Request {
 
     private final RequestHead head;
     private final int maxBodyBytes;
+    private final Gunzip gunzip;
     private byte[] bytes = {};
     private int start;
     private int bodyStart;
     private int bodyEnd;
 
-    Request(RequestHead head, int maxBodyBytes) {
+    Request(RequestHead head, int maxBodyBytes, Gunzip gunzip) {
+        this.gunzip = gunzip;
         this.head = head;
         this.maxBodyBytes = maxBodyBytes;
     }
@@ -80,15 +79,7 @@ public final class Request {
         if (!head.gzipped) {
             return ByteBuffer.wrap(bytes, bodyStart, bodyEnd - bodyStart);
         }
-        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(bytes, bodyStart, bodyEnd - bodyStart))) {
-            byte[] plain = gzip.readNBytes(maxBodyBytes + 1);
-            if (plain.length > maxBodyBytes) {
-                throw new RefusedException(Refusal.BODY_TOO_LARGE);
-            }
-            return ByteBuffer.wrap(plain);
-        } catch (IOException e) {
-            throw new RefusedException(Refusal.CORRUPT_GZIP);
-        }
+        return gunzip.decompress(bytes, bodyStart, bodyEnd, maxBodyBytes);
     }
 
     public boolean acceptsGzip() {

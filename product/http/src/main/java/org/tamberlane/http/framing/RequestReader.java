@@ -46,10 +46,10 @@ public final class RequestReader {
     private int missingBytes;
     private int trailerBytes;
 
-    public RequestReader(int maxBodyBytes, BufferBudget budget) {
+    public RequestReader(int maxBodyBytes, BufferBudget budget, Gunzip gunzip) {
         this.maxBodyBytes = maxBodyBytes;
         this.budget = budget;
-        request = new Request(head, maxBodyBytes);
+        request = new Request(head, maxBodyBytes, gunzip);
     }
 
     /** Adds the first {@code length} bytes of {@code input}, which may be overwritten until {@link #keepRest}. */

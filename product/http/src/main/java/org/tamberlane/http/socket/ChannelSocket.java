@@ -16,10 +16,9 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.guard.DeadlineRing;
@@ -40,19 +39,13 @@ public final class ChannelSocket implements ClientSocket {
     private long lastReadArrivalNanos;
 
     public ChannelSocket(
-            Channel channel, EventLoop loop, SocketClock clock, @Nullable DeadlineRing ring, @Nullable SSLContext tls) {
+            Channel channel, EventLoop loop, SocketClock clock, @Nullable DeadlineRing ring, @Nullable SslContext tls) {
         this.channel = channel;
         this.loop = loop;
         this.clock = clock;
         this.ring = ring;
-        this.tls = tls == null ? null : handlerFor(tls);
-    }
-
-    private static SslHandler handlerFor(SSLContext tls) {
-        SSLEngine engine = tls.createSSLEngine();
-        engine.setUseClientMode(false);
         // A handshake takes milliseconds, which the loop's other connections can't spare.
-        return new SslHandler(engine, Thread::startVirtualThread);
+        this.tls = tls == null ? null : tls.newHandler(channel.alloc(), Thread::startVirtualThread);
     }
 
     @Override

@@ -31,7 +31,7 @@ final class FramingOracle {
     private FramingOracle() {}
 
     static Reading ours(byte[] stream, IntSupplier pieceBytes) {
-        var reader = new RequestReader(MAX_BODY_BYTES, new BufferBudget(1 << 20));
+        var reader = new RequestReader(MAX_BODY_BYTES, new BufferBudget(1 << 20), new Gunzip());
         List<Seen> seen = new ArrayList<>();
         try {
             for (int at = 0; at < stream.length; ) {

@@ -85,7 +85,7 @@ class RequestReaderTest {
     }
 
     private static RequestReader holding(byte[] part, BufferBudget budget) throws RefusedException {
-        var reader = new RequestReader(4096, budget);
+        var reader = new RequestReader(4096, budget, new Gunzip());
         reader.feed(part, part.length);
         assertThat(reader.peek()).isNull();
         reader.keepRest();

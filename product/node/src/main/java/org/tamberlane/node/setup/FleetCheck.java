@@ -38,7 +38,7 @@ final class FleetCheck {
                 case BIDDER -> fleet.bidHttps();
             };
             if (https != null) {
-                checks.add(https::load);
+                checks.add(role == Role.BIDDER ? https::loadForNetty : https::load);
             }
             for (Secret secret : fleet.secretsOf(role)) {
                 checks.add(secret::text);
