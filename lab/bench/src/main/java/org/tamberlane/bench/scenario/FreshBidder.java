@@ -24,6 +24,10 @@ final class FreshBidder implements Scenario {
         bench.play(bench.briefPlan(
                 bench.oneBidder(),
                 bench.warmedUp(bench.oneBidder(), Bench.phase(rate, 1)).phases()));
+        // What the start of a run costs by itself: new threads in the generator, and new connections.
+        Tally control = bench.play(bench.briefPlan(bench.oneBidder(), List.of(Bench.phase(rate, 1))))
+                .series()
+                .between(0, 1);
         String name = bench.oneBidder().getFirst().bidder().name();
         console.step("Starting %s anew, and then playing %,.0f requests a second", name, rate);
         cluster.stop(name);
@@ -45,6 +49,8 @@ final class FreshBidder implements Scenario {
                     "%s; %.1f%% bid on",
                     first.latencies(),
                     100 * first.share(REQUESTS_BID_ON, REQUESTS));
+            console.figure("Without a restart", "%s", control.latencies());
+            console.keep("control_p99", control.answerMillis(99));
             console.check(
                     "Resident memory",
                     Math.max(readyMegabytes, loadedMegabytes) < 512,
