@@ -6,6 +6,9 @@ Find the dearest campaign that matches an imp and has money, among 40,000, in ab
 400,000. Many dear, broad campaigns are out of money at any moment. An edited campaign doesn't bid until it is indexed
 again, so one edit must be quick.
 
+This file tells of the first design. [flat-index.md](flat-index.md) tells why its hash tables and linked objects were replaced, and
+what took their place. Anchors, signatures, fingerprints and pairs are still as described here.
+
 ## The shape
 
 Each campaign is filed under the keys of one of its lists, the likely narrowest, in posting lists sorted by price. An imp
@@ -54,6 +57,6 @@ sites appears. So is a dear, funded campaign that only block lists, hours or exc
 ## The funnel
 
 Bids are counted exactly. For "outbid" and "no money", the first 32 imps of each second on a thread are all sampled, and then the
-odds halve after every four samples. So someone trying a campaign with `curl` sees exact counts, and the cost grows with the
+odds halve after every four samples. (A second that follows a busy one now starts at lower odds.) So someone trying a campaign with `curl` sees exact counts, and the cost grows with the
 logarithm of the rate. Within a sample, a list longer than 32 is read at a stride, and weighted. The price is that a very narrow
 campaign's losses show up only after minutes of heavy traffic.
