@@ -1,5 +1,8 @@
 package org.tamberlane.consensus.transport;
 
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +32,7 @@ public final class Prober implements AutoCloseable {
     private final Collection<ShardGuard> guards;
     private final GrpcServicesImpl grpc;
     private final Thread thread;
+    private final Set<Class<?>> loggedCauses = new HashSet<>();
     private int timeouts;
     private volatile boolean reachable;
     private volatile boolean closed;
@@ -77,9 +81,11 @@ public final class Prober implements AutoCloseable {
             }
             timeouts = 0;
             reachable = true;
+            loggedCauses.clear();
         } catch (IOException | StatusRuntimeException e) {
-            if (reachable && !closed) {
-                LOG.warn("Replica {} does not answer: {}", peer, e.getMessage());
+            Throwable cause = Throwables.getRootCause(e);
+            if (!closed && loggedCauses.add(cause.getClass())) {
+                LOG.warn("Replica {} does not answer: {}", peer, cause.getMessage());
             }
             reachable = false;
             boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;

@@ -22,6 +22,9 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     /** New bidders are taken on once replies have come this steadily for this long. */
     private static final long STEADY_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
+    /** After this long without a reply, as in any change of leader, the bidders may be about to look elsewhere. */
+    private static final long OUTAGE_NANOS = 700 * Terms.NANOS_PER_MILLI;
+
     /** Work is counted in accounts, so that thousands of leases that were never used can't delay one that was. */
     private static final int EXPIRED_ACCOUNTS_PER_TICK = 80_000;
 
@@ -79,7 +82,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     }
 
     void onReplyApplied(long nowNanos) {
-        if (nowNanos - repliedNanos >= Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI) {
+        if (nowNanos - repliedNanos >= OUTAGE_NANOS) {
             steadySinceNanos = nowNanos + STEADY_NANOS;
         }
         repliedNanos = nowNanos;

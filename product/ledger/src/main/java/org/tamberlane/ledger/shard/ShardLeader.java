@@ -40,7 +40,7 @@ public final class ShardLeader {
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
     /** More would only queue in the log, where the renewals behind them could not get past. */
-    private static final int MOST_NOTICES_IN_FLIGHT = 60_000;
+    private static final int MOST_NOTICES_IN_FLIGHT = 100_000;
 
     private static final int MOST_MESSAGES_WAITING = 16_384;
 
