@@ -125,6 +125,11 @@ public final class ReplicatedLog<R> {
         return guard.leaderSilence();
     }
 
+    /** Takes nothing from a term's leader for a while. */
+    public void shun(long term, Duration time) {
+        guard.shun(term, time);
+    }
+
     public boolean isFitToLead() {
         return guard.isFitToLead();
     }

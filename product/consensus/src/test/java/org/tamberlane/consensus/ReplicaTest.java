@@ -223,6 +223,21 @@ class ReplicaTest {
     }
 
     @Test
+    void aShunnedLeaderCommitsNothingAndTheNextDoes() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        ReplicatedLog<Integer> leader = cluster.log(cluster.leader());
+        long term = leader.status().term();
+        Stream.of(cluster.followers()).forEach(name -> cluster.log(name).shun(term, PATIENCE));
+
+        cluster.commit(1, 4);
+
+        assertThat(cluster.log(cluster.leader()).status().term()).isGreaterThan(term);
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void everyReplicaIsToldOfANewLeader() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(1, 4);

@@ -36,6 +36,9 @@ public final class DemandPacer implements Pacer {
 
     private static final int LUMP_BIDS = 8;
 
+    /** Renewals wait meanwhile, and a new leader finds every short campaign at once. */
+    private static final int MOST_DIVISIONS_PER_REVIEW = 4_000;
+
     /** What a campaign's turn found. */
     private enum Need {
         NONE,
@@ -93,7 +96,8 @@ public final class DemandPacer implements Pacer {
             sweep(state);
         }
         List<Command> marks = new ArrayList<>();
-        while (!turns.isEmpty() && turns.getFirst().dueMillis <= now) {
+        int divisions = 0;
+        while (divisions < MOST_DIVISIONS_PER_REVIEW && !turns.isEmpty() && turns.getFirst().dueMillis <= now) {
             Turn turn = turns.removeFirst();
             CampaignBook book = turn.book;
             Need need = turn.need;
@@ -101,6 +105,7 @@ public final class DemandPacer implements Pacer {
                 if (need == Need.MONEY) {
                     lastShortageMillis.put(book.number(), now);
                 }
+                divisions++;
                 need = book.listing().open() ? divide(book, state, marks) : Need.NONE;
             }
             if (need == Need.NONE) {

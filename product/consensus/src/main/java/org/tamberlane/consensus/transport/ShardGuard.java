@@ -44,6 +44,10 @@ public final class ShardGuard {
 
     private volatile long appendedNanos = System.nanoTime();
 
+    private volatile Shunned shunned = new Shunned(-1, 0);
+
+    private record Shunned(long term, long untilNanos) {}
+
     public ShardGuard(RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole)
             throws IOException {
         this.division = division;
@@ -90,6 +94,11 @@ public final class ShardGuard {
                 division.getRaftServer());
     }
 
+    /** Refuses a term's entries for a while. To Raft that is only a loss of messages. */
+    public void shun(long term, Duration time) {
+        shunned = new Shunned(term, System.nanoTime() + time.toNanos());
+    }
+
     public String pollProgress() {
         return poll.progress();
     }
@@ -133,6 +142,10 @@ public final class ShardGuard {
     CompletableFuture<AppendEntriesReplyProto> onAppend(AppendEntriesRequestProto request, RaftServer server)
             throws IOException {
         requireFloor();
+        Shunned refused = shunned;
+        if (request.getLeaderTerm() == refused.term && System.nanoTime() - refused.untilNanos < 0) {
+            throw new IOException("This replica has given up on the leader of term " + refused.term);
+        }
         appending.readLock().lock();
         try {
             if (!gate.mayFollow(request.getLeaderTerm())) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.LogStatus;
@@ -35,6 +37,9 @@ public final class LeaderWatch {
     /** A newer leader is not doubted for silence alone. If all nodes stall often, leadership must not go round. */
     private static final Duration SETTLING_IN = Duration.ofSeconds(10);
 
+    /** About as long as a candidate's request can take to arrive. */
+    private static final Duration ELECTION = Duration.ofMillis(400);
+
     private static final Duration REPEAT = Duration.ofMillis(50);
 
     private final Node<LedgerConfig> node;
@@ -44,7 +49,11 @@ public final class LeaderWatch {
     private final Doubts doubts = new Doubts();
     private final Semaphore brokenLinks = new Semaphore(0);
     private final Thread thread;
+    private final AtomicReference<@Nullable Question> undecided = new AtomicReference<>();
     private volatile long newLeaderNanos = System.nanoTime();
+
+    /** Who should follow the leader of a term? */
+    private record Question(long term, List<String> line) {}
 
     public LeaderWatch(Node<LedgerConfig> node, int shard, ReplicatedLog<?> log, Peers peers) {
         this.node = node;
@@ -58,7 +67,7 @@ public final class LeaderWatch {
 
     /** Takes the body of another follower's {@link PeerCall.Kind#DOUBT}. */
     public void hear(byte[] doubt) {
-        doubts.hear(Doubt.decode(doubt), System.nanoTime());
+        hear(Doubt.decode(doubt));
     }
 
     public void close() {
@@ -96,20 +105,35 @@ public final class LeaderWatch {
         String self = node.self().name();
         List<String> line = Succession.line(node.fleet().ledgers(), leader, status.members());
         long startNanos = System.nanoTime();
+        undecided.set(new Question(status.term(), line));
         for (Duration doubted = Duration.ZERO;
                 log.status().term() == status.term() && log.leaderSilence().compareTo(doubted) > 0;
                 doubted = Duration.ofNanos(System.nanoTime() - startNanos)) {
-            tell(line, new Doubt(self, status.term(), log.lastIndex(), log.isFitToLead()));
+            var doubt = new Doubt(self, status.term(), log.lastIndex(), log.isFitToLead());
+            tell(line, doubt);
             if (doubted.compareTo(CONFERRING) >= 0
                     && doubts.successor(status.term(), line, System.nanoTime()).equals(Optional.of(self))) {
-                standInFor(leader);
+                standInFor(leader, line, doubt);
             }
             Thread.sleep(REPEAT);
+        }
+        undecided.set(null);
+    }
+
+    /** A leader that woke now would lengthen the voters' logs, so its successor would lose and leave no leader at all. */
+    private void hear(Doubt doubt) {
+        doubts.hear(doubt, System.nanoTime());
+        Question question = undecided.get();
+        if (question != null
+                && doubts.successor(question.term, question.line, System.nanoTime())
+                        .isPresent()
+                && undecided.compareAndSet(question, null)) {
+            log.shun(question.term, ELECTION);
         }
     }
 
     private void tell(List<String> followers, Doubt doubt) {
-        doubts.hear(doubt, System.nanoTime());
+        hear(doubt);
         for (String follower : followers) {
             if (!follower.equals(doubt.replica())) {
                 var _ = peers.tell(follower, PeerCall.Kind.DOUBT, shard, doubt.encode());
@@ -117,12 +141,18 @@ public final class LeaderWatch {
         }
     }
 
-    private void standInFor(String leader) {
+    private void standInFor(String leader, List<String> line, Doubt doubt) throws InterruptedException {
         LOG.info("Most replicas have lost {}; standing for shard {}", leader, shard);
         try {
             log.standInFor(leader);
         } catch (IOException e) {
             LOG.info("Not standing for shard {}: {}", shard, e.getMessage());
+            return;
+        }
+        // If its doubt lapsed before its request arrived, the next in line would stand too.
+        for (long left = ELECTION.dividedBy(REPEAT); left > 0 && log.status().leader() == null; left--) {
+            tell(line, doubt);
+            Thread.sleep(REPEAT);
         }
     }
 }

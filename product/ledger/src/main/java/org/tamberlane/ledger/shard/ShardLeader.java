@@ -32,8 +32,13 @@ public final class ShardLeader {
     /** After an entry of this size, more may be waiting, so the next comes sooner. */
     private static final int LARGE_ENTRY_BYTES = 400_000;
 
-    /** The brokers' permits may be about to run out, so a new leader answers as soon as it can. */
-    private static final long NEW_OFFICE_NANOS = Duration.ofSeconds(1).toNanos();
+    /**
+     * The brokers' permits may be about to run out, so for this long a leader answers as soon as it can, and lets in
+     * only a little of the notices that have piled up.
+     */
+    private static final long NEW_OFFICE_NANOS = Duration.ofMillis(1500).toNanos();
+
+    private static final int MOST_NOTICES_IN_FLIGHT_WHEN_NEW = 15_000;
 
     private static final long ANNOUNCE_NANOS = Duration.ofMillis(250).toNanos();
     /** Half a second's worth, or more. Past it, messages wait in the leader's backlog, where renewals go first. */
@@ -63,7 +68,11 @@ public final class ShardLeader {
 
     private record Received(String peer, Message message) {}
 
-    private record Office(long term, Leader leader, long sinceNanos) {}
+    private record Office(long term, Leader leader, long sinceNanos) {
+        boolean isNew(long nowNanos) {
+            return nowNanos - sinceNanos < NEW_OFFICE_NANOS;
+        }
+    }
 
     public ShardLeader(
             ShardBooks books,
@@ -131,7 +140,7 @@ public final class ShardLeader {
             return;
         }
         announce(term.getAsLong());
-        if (held == null || polledNanos - held.sinceNanos() < NEW_OFFICE_NANOS) {
+        if (held == null || held.isNew(polledNanos)) {
             cadence.hurry();
         }
         if (held != null) {
@@ -149,7 +158,7 @@ public final class ShardLeader {
     }
 
     private void appendNextEntry(Office held) {
-        List<Command> entry = books.withBooks(_ -> nextEntry(held.leader()));
+        List<Command> entry = books.withBooks(_ -> nextEntry(held));
         if (!entry.isEmpty()) {
             byte[] bytes = CommandCodec.encode(entry);
             if (bytes.length > LARGE_ENTRY_BYTES) {
@@ -170,7 +179,8 @@ public final class ShardLeader {
         }
     }
 
-    private List<Command> nextEntry(Leader leader) {
+    private List<Command> nextEntry(Office held) {
+        Leader leader = held.leader();
         for (Received next = inbox.poll(); next != null; next = inbox.poll()) {
             leader.receive(next.peer(), next.message());
         }
@@ -178,7 +188,8 @@ public final class ShardLeader {
         if (entriesInFlight.get() < MOST_ENTRIES_IN_FLIGHT) {
             wallTimeByReplica.keySet().forEach(replica -> entry.add(wallTimeByReplica.remove(replica)));
             polledNanos = System.nanoTime();
-            entry.addAll(leader.poll(polledNanos, MOST_NOTICES_IN_FLIGHT - noticesInFlight.get()));
+            int mostNotices = held.isNew(polledNanos) ? MOST_NOTICES_IN_FLIGHT_WHEN_NEW : MOST_NOTICES_IN_FLIGHT;
+            entry.addAll(leader.poll(polledNanos, mostNotices - noticesInFlight.get()));
         }
         return entry;
     }
