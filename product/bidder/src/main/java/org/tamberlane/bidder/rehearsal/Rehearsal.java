@@ -3,10 +3,13 @@ package org.tamberlane.bidder.rehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.bidder.bid.BidEndpoint;
@@ -52,6 +56,7 @@ public final class Rehearsal {
     private static final int ROUNDS_PER_EDIT = 20;
     private static final int CAMPAIGNS_PER_EDIT = 20;
     private static final int REQUESTS_PER_HURRIED = 20;
+    private static final int REQUESTS_PER_GZIPPED = 20;
 
     /** More than the shortest tmax in the requests, which then miss their deadlines. */
     private static final Duration ALLOWANCE = Duration.ofMillis(2);
@@ -71,7 +76,7 @@ public final class Rehearsal {
     private final BooleanSupplier enough;
     private final boolean kernelGuard;
     private final PlayMoney money;
-    private final List<byte[]> script;
+    private final List<byte[]> script = new ArrayList<>();
     private int sent;
 
     private Rehearsal(BooleanSupplier enough, boolean kernelGuard) throws IOException {
@@ -84,9 +89,9 @@ public final class Rehearsal {
                 .toList();
         money = new PlayMoney(offers, catalog.listenerFor(0));
         Template request = Template.load("request.txt");
-        script = Stream.generate(() -> post(request.draw(random)))
-                .limit(DIFFERENT_REQUESTS)
-                .toList();
+        while (script.size() < DIFFERENT_REQUESTS) {
+            script.add(post(request.draw(random)));
+        }
     }
 
     /** Sends about this many requests, and stops early when {@code enough} says so. */
@@ -165,13 +170,26 @@ public final class Rehearsal {
                 ExchangeSettings.standard(name, finalLosses), allowance.toNanos(), "x-api-key", List.of(key));
     }
 
-    private byte[] post(String body) {
+    private byte[] post(String body) throws IOException {
         String exchange =
                 random.nextInt(REQUESTS_PER_HURRIED) == 0 ? "hurried" : random.nextBoolean() ? "plain" : "losses";
-        String optional =
-                random.nextBoolean() ? "x-openrtb-version: 2.6\r\nConnection: keep-alive\r\nAccept: */*\r\n" : "";
-        return ("POST /bid/" + exchange + "?key=" + key + " HTTP/1.1\r\nHost: localhost\r\n" + optional
-                        + "Content-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body)
-                .getBytes(UTF_8);
+        boolean gzip = random.nextInt(REQUESTS_PER_GZIPPED) == 0;
+        byte[] content = gzip ? gzip(body) : body.getBytes(UTF_8);
+        String head = "POST /bid/" + exchange + "?key=" + key + " HTTP/1.1\r\nHost: localhost\r\n"
+                + (random.nextBoolean() ? "x-openrtb-version: 2.6\r\nConnection: keep-alive\r\nAccept: */*\r\n" : "")
+                + (gzip ? "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n" : "")
+                + "Content-Type: application/json\r\nContent-Length: " + content.length + "\r\n\r\n";
+        return ByteBuffer.allocate(head.length() + content.length)
+                .put(head.getBytes(UTF_8))
+                .put(content)
+                .array();
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(compressed)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return compressed.toByteArray();
     }
 }
