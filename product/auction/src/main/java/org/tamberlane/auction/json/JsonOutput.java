@@ -37,7 +37,7 @@ public final class JsonOutput {
         return this;
     }
 
-    public JsonOutput raw(String ascii) {
+    public JsonOutput raw(CharSequence ascii) {
         makeRoom(ascii.length());
         for (int i = 0; i < ascii.length(); i++) {
             bytes[length + i] = (byte) ascii.charAt(i);

@@ -35,6 +35,7 @@ final class Reservations implements Buyer<Listed> {
     private final int thread;
     private final @Nullable Permit[] permitByShard;
     private final long[] nextNumberByShard;
+    private final StringBuilder bidId = new StringBuilder();
     private @Nullable Held held;
     private org.tamberlane.escrow.message.@Nullable Bid latest;
     private @Nullable Exchange exchange;
@@ -148,7 +149,8 @@ final class Reservations implements Buyer<Listed> {
 
     @Override
     public void writeBidId(Bid<Listed> bid, JsonOutput out) {
-        out.raw(Objects.requireNonNull(latest).id());
+        bidId.setLength(0);
+        out.raw(Objects.requireNonNull(latest).appendId(bidId));
     }
 
     @Override

@@ -45,13 +45,20 @@ public final class NoticeUrls {
     }
 
     public void writeWin(Bid bid, String priceMacro, JsonOutput out) {
-        out.raw(settings.noticeUrl()).raw("/" + WIN + "/").raw(tokens.sign(Purpose.WIN, bid));
+        out.raw(settings.noticeUrl()).raw("/" + WIN + "/");
+        writeToken(Purpose.WIN, bid, out);
         out.raw("?price=").raw(priceMacro);
     }
 
     public void writeLoss(Bid bid, JsonOutput out) {
-        out.raw(settings.noticeUrl()).raw("/" + LOSS + "/").raw(tokens.sign(Purpose.LOSS, bid));
+        out.raw(settings.noticeUrl()).raw("/" + LOSS + "/");
+        writeToken(Purpose.LOSS, bid, out);
         out.raw("?reason=" + LossReason.MACRO);
+    }
+
+    private void writeToken(Purpose purpose, Bid bid, JsonOutput out) {
+        int length = tokens.signInPlace(purpose, bid);
+        out.raw(tokens.lastSigned(), 0, length);
     }
 
     public Reading read(Target target, long wallMillis) {

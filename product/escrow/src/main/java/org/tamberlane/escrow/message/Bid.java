@@ -30,7 +30,20 @@ public record Bid(
 
     /** The bid's id, unique in the cluster. */
     public String id() {
-        return shard + "-" + Long.toString(lease, 36) + "-" + thread + "-" + Long.toString(number, 36);
+        return appendId(new StringBuilder()).toString();
+    }
+
+    /** Allocates nothing. */
+    public StringBuilder appendId(StringBuilder out) {
+        appendBase36(lease, out.append(shard).append('-'));
+        return appendBase36(number, out.append('-').append(thread).append('-'));
+    }
+
+    private static StringBuilder appendBase36(long natural, StringBuilder out) {
+        if (natural >= 36) {
+            appendBase36(natural / 36, out);
+        }
+        return out.append(Character.forDigit((int) (natural % 36), 36));
     }
 
     /** The lease that the ledger knows the bid's account by. */

@@ -36,6 +36,8 @@ public final class Tokens {
     private final String signingKeyId;
     private final Mac signer;
     private final WireWriter out = new WireWriter();
+    private byte[] plain = {};
+    private byte[] encoded = {};
 
     /** All the keys verify, and the one named signs. */
     public Tokens(Map<String, byte[]> secretByKeyId, String signingKeyId) {
@@ -46,12 +48,35 @@ public final class Tokens {
 
     /** The token, in ASCII that needs no escaping in a URL, JSON or XML. */
     public byte[] sign(Purpose purpose, Bid bid) {
+        int length = signInPlace(purpose, bid);
+        return Arrays.copyOf(encoded, length);
+    }
+
+    /** As {@link #sign}, but leaves the token at the start of {@link #lastSigned} and returns its length. */
+    public int signInPlace(Purpose purpose, Bid bid) {
         out.clear().number(FORMAT).text(signingKeyId).choice(purpose);
         Parts.writeBid(out, purpose == Purpose.LOSS ? bid.forLoss() : bid);
-        byte[] signed = out.toBytes();
-        byte[] token = Arrays.copyOf(signed, signed.length + SIGNATURE_BYTES);
-        System.arraycopy(signer.doFinal(signed), 0, token, signed.length, SIGNATURE_BYTES);
-        return BASE64.encode(token);
+        int length = out.size() + SIGNATURE_BYTES;
+        if (plain.length <= length) {
+            plain = new byte[length + 1];
+            encoded = new byte[base64Length(plain.length)];
+        }
+        out.copyTo(plain);
+        signer.update(plain, 0, out.size());
+        System.arraycopy(signer.doFinal(), 0, plain, out.size(), SIGNATURE_BYTES);
+        // The encoder takes only whole arrays. With a zero after the token, its characters are as if it stood alone.
+        plain[length] = 0;
+        BASE64.encode(plain, encoded);
+        return base64Length(length);
+    }
+
+    /** Valid until the next signing. */
+    public byte[] lastSigned() {
+        return encoded;
+    }
+
+    private static int base64Length(int bytes) {
+        return Math.ceilDiv(4 * bytes, 3);
     }
 
     /** The bid, if this is exactly a token that one of our keys signed for this purpose. */

@@ -30,8 +30,19 @@ public final class WireWriter {
         return number(value.ordinal());
     }
 
+    /** In UTF-8. It allocates nothing for ASCII, since every bid's token has several. */
     public WireWriter text(String value) {
-        return bytes(value.getBytes(StandardCharsets.UTF_8));
+        int start = size;
+        number(value.length()).makeRoom(value.length());
+        for (int i = 0; i < value.length(); i++) {
+            char next = value.charAt(i);
+            if (next >= 0x80) {
+                size = start;
+                return bytes(value.getBytes(StandardCharsets.UTF_8));
+            }
+            buffer[size++] = (byte) next;
+        }
+        return this;
     }
 
     public WireWriter bytes(byte[] value) {
@@ -55,6 +66,11 @@ public final class WireWriter {
 
     public byte[] toBytes() {
         return Arrays.copyOf(buffer, size);
+    }
+
+    /** Copies what has been written to the start of {@code target}. */
+    public void copyTo(byte[] target) {
+        System.arraycopy(buffer, 0, target, 0, size);
     }
 
     /** Empties the writer and keeps its buffer. */

@@ -25,6 +25,22 @@ class TokensTest {
     }
 
     @Test
+    void carriesNothingOverFromALongerToken() {
+        for (int length = 60; length >= 0; length--) {
+            var bid = new Bid(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, "exchange", "creative", "z".repeat(length), "1");
+            assertThat(tokens.verify(WIN, tokens.sign(WIN, bid))).contains(bid);
+        }
+    }
+
+    @Test
+    void aBidsIdHasItsLeaseAndNumberInBase36() {
+        for (long n : new long[] {0, 35, 36, 1_295, 1_296, Long.MAX_VALUE}) {
+            var bid = new Bid(12, 2, 3, 4, n, 10, n / 2, 8, 9, 10, 11, "", "", "", "");
+            assertThat(bid.id()).isEqualTo("12-" + Long.toString(n, 36) + "-10-" + Long.toString(n / 2, 36));
+        }
+    }
+
+    @Test
     void servesOnlyItsOwnPurpose() {
         assertThat(tokens.verify(LOSS, tokens.sign(WIN, BID))).isEmpty();
         assertThat(tokens.verify(WIN, tokens.sign(LOSS, BID))).isEmpty();

@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +187,8 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
         }
         int sentBytes;
         if (ring != null) {
-            sentBytes = ring.sendBefore(deadlineNanos, socket.intValue(), response.nioBuffer());
+            ByteBuffer bytes = response.internalNioBuffer(response.readerIndex(), response.readableBytes());
+            sentBytes = ring.sendBefore(deadlineNanos, socket.intValue(), bytes);
             response.skipBytes(sentBytes);
         } else {
             sentBytes = System.nanoTime() - deadlineNanos < 0 ? send(response) : 0;
