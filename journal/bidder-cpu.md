@@ -37,7 +37,7 @@ generator at 20,000 or 25,000 requests a second. Figures are process CPU in µs 
 once a thread is saturated. One pair of runs on a quiet EPYC showed no gain either: 36% of the floor with it and without. It stays
 because it won every unsaturated side-by-side run on the Xeon. The floor does not do this, so it flatters that comparison by whatever it gains.
 
-**The collector.** G1 paused for 4–20 ms about once a second with a 32 MB young generation, which would break the latency
+**The collector** was [later changed](bidder-collector.md). G1 paused for 4–20 ms about once a second with a 32 MB young generation, which would break the latency
 target. Its lead shrank as the index touched less memory, and in the last run was gone. ZGC's heap gets huge pages only where
 `shmem_enabled` allows them, which it did on none of our machines. The flag is on for all three roles, and was not measured apart.
 

@@ -32,3 +32,37 @@ compiler, 2 in the main thread (0.4 of it Netty loading Bouncy Castle), and 2 ea
 machine), cut the time to ready from 5.9 to 4.5 s and the CPU from 13.6 to 11.7 s, for 50 MB more memory. It is not shipped: training
 needs a running cluster, the cache is tied to one JDK build, and it holds no compiled code, which is what the first second lacks.
 The warm-up's limit now counts from the start of the process instead.
+
+## Warm when ready
+
+Figures from here on are from four shared Xeon vCPUs that also ran the ledger, a broker and the generator, with 40,000 campaigns.
+The collector is now [G1](bidder-collector.md).
+
+`-Xlog:deoptimization=debug` showed the cause within a minute. In the first 300 ms of real traffic, a dozen of the request
+path's methods met a branch that the rehearsal had never taken, and their compiled code was thrown away. Three fixed requests
+had left out whole kinds of branch: a thread's first request, a notice, a campaign with no money, a long list.
+
+| At 15,000 requests a second | Compilers' CPU in the first 12 s of load |
+|---|---|
+| Before | 6.0 s |
+| No speculation (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 4.3 s |
+| That, and less inlining (`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`) | 1.3 s |
+| Less inlining alone | 2.2–2.8 s |
+| Less inlining and the new rehearsal (`ae46bb6`) | 0.7 s |
+
+Side by side, a request thread took 40.1 µs a request as it was, 39.6 with less inlining, and 43.3 with no speculation too. So
+speculation stays, although without it no traffic could surprise the compiler.
+
+The new rehearsal draws requests and campaigns from templates, sends a notice for each bid, edits campaigns, lets some run dry,
+sheds requests, and moves to a new listener several times. It starts before the node opens, which takes a second on one thread. One
+trap was not a branch at all: the rehearsal and the bidder gave the router their settings through different lambdas, so its check of the class failed.
+
+**A wrong guess.** Our own harness still showed a p99 of about 100 ms in the first second. A new generator showed 168 ms against a bidder
+that had long been warm, so that figure was the generator's own start.
+
+**Still cold.** TLS is not rehearsed. The first scrape of the metrics makes the latency histogram recompile. On three busy
+processors the compiler has about a second of work left when the bidder reports ready.
+
+**The ahead-of-time cache, again.** Trained on a loaded bidder and tried twice on three processors, it cut the time to ready from 5.0 and 5.8 s to 4.2 and
+4.5, and the compilers' CPU in the first four seconds of load from 1.2 and 2.1 s to 0.3, for about 10 MB. That is a real gain on a small machine.
+It is tied to one JDK build and one set of jars, so a release can't carry it, and a checkout would have to train again after each build. The manual gives the commands instead.

@@ -32,6 +32,46 @@ hardly any requests got through. So the case for the cursor rests on the table a
 fastjson2 and dsl-json were not tried. Earlier timings had them at about half of Jackson's time, but with about 1 KB of
 garbage a request. The Jackson cursor also made a string for each value, which a tuned one might avoid.
 
+## Making it faster again
+
+In a real bidder the byte cursor took 5–8 µs, against 3.1 in a loop, and 17% of the process. Its profile was flat. Two
+redesigns were built. Loop figures are the best pass over 20,000 workload bodies of 2.3 KB on average, on a shared Xeon.
+
+| Design | Syntax alone | Whole read | In a bidder at 10,000 a second, beside the cursor |
+|---|---|---|---|
+| The byte cursor | 1.75 µs | 3.06 µs | |
+| Bit planes (`94c0988`) | 1.58 | 3.32 | 98% of its time |
+| Learned phrases (`35f9418`) | 1.5 | 2.3 | 81%, before numbers and hosts were read by the word |
+
+**Bit planes** followed simdjson without vector instructions: transpose 64 bytes, classify them with ANDs, and check the
+grammar with additions that carry from one token to the next. It has almost no branches, so we expected it to suffer less
+in a cold process. It did, but finding and naming each field afterwards then cost as much as the old cursor's whole walk.
+The Vector API was not tried. It could replace only the transposition, 0.55 µs, and an incubator module prints a warning at each start.
+
+**Learned phrases** remove that work. Between two values stands a run of punctuation and names, and an exchange uses the same
+few hundred for ever. A plain, slow parser reads each once. The phrase keeps the result, and which phrase came next. A
+workload request is 95 phrases, of which 82 are the first guess; 134 were ever parsed. Run alternately at 25,000 requests a second, a bidder
+spent 5.1 and 6.9 µs reading with the cursor, and 4.1 and 4.7 with phrases. **That is about a quarter less; the aim was half.**
+
+The workload has one field order, which flatters a design that learns. So the same bodies were rewritten:
+
+| Bodies, µs in a loop | Cursor | Phrases |
+|---|---|---|
+| Indented | 4.1 | 2.5 |
+| 5 exchanges, each with its own shuffled field order | 3.1 | 3.1, or 2.3 when told the sender |
+| 20 such exchanges | 3.7 | 4.3, or 2.7 when told the sender |
+| Three never-repeated field names in each | 3.4 | 3.5 |
+| Fields shuffled anew in every request | 4.4 | **10.9** |
+
+The second and third rows are why each exchange has phrases of its own. The last is the price: we know of no exchange that does it.
+A new phrase allocates, and a thread forgets them all at 8,192.
+
+Tried on top, and dropped:
+
+- A bitmap of quotes, from a loop that the compiler can vectorise, to end strings without a branch. Syntax took 1.2 µs in one
+  run and 2.2 in the next, and there was no gain with system calls between requests.
+- A short cut for plain integers: no gain.
+
 ## What was a wrong guess
 
 - We expected under 2 µs, from scanning strings eight bytes at a time. The best seen is 3.5 µs. The profile is flat, and
@@ -52,6 +92,7 @@ is checked on what it states, a banner's type is read from its markup, and only 
 ## How it is checked
 
 - `CursorComparison` holds the cursor to Jackson: the same documents accepted, and the same values seen.
+  One of its cursors keeps what it has learned from every earlier document, broken ones included.
 - `Untidier` respells three requests 300 ways each, and the response must not change by a byte.
 - The 40 public requests went through a running cluster, each with a campaign made to fit it. 29 got a bid on every imp.
   Five have no dollars, four have no usable format, one has an `exp` of an hour, and one is not JSON.
@@ -60,6 +101,7 @@ is checked on what it states, a banner's type is read from its markup, and only 
 |---|---|---|---|
 | `RequestFuzzer` | 20 min | 4.6 M | Jackson refuses half a surrogate pair in a field name, and the cursor skips the field. The grammar allows it, so the comparison was changed and not the cursor |
 | `RequestFuzzer` again, with value profiles | 20 min | 4.4 M | Nothing |
+| `RequestFuzzer` on the phrases | 5 min | 1.5 M | Nothing |
 | `PriceFuzzer` | 20 min | 21.3 M | Nothing |
 
 To run one, put the module's test class path and the Jazzer jar on the class path of `com.code_intelligence.jazzer.Jazzer`,
