@@ -1,9 +1,7 @@
 package org.tamberlane.bench.scenario;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Trial;
 import org.tamberlane.exchange.workload.WorkloadSpec;
@@ -52,9 +50,15 @@ final class AdminTimings implements Scenario {
 
     private static Download download(Bench bench, String path) throws IOException {
         long startNanos = System.nanoTime();
-        try (var lines = new BufferedReader(
-                new InputStreamReader(bench.rig().admin().get(path), StandardCharsets.UTF_8), 1 << 16)) {
-            return new Download(lines.lines().count(), (System.nanoTime() - startNanos) / 1e9);
+        long rows = 0;
+        byte[] bytes = new byte[1 << 16];
+        try (InputStream body = bench.rig().admin().get(path)) {
+            for (int length = body.read(bytes); length >= 0; length = body.read(bytes)) {
+                for (int i = 0; i < length; i++) {
+                    rows += bytes[i] == '\n' ? 1 : 0;
+                }
+            }
         }
+        return new Download(rows, (System.nanoTime() - startNanos) / 1e9);
     }
 }

@@ -71,6 +71,9 @@ final class WinStorm implements Scenario {
                 tally.winMillis(99),
                 THREE_ROUND_TRIPS_MILLIS,
                 tally.get(WIN_FAILURES));
+        console.figure(
+                "Requests meanwhile", "%s; %.3f%% late or unanswered", tally.latencies(), 100 * tally.missedShare());
+        Figures.keepLatency(prefix, tally, console);
         console.keep(prefix + "win_rate", (double) wins);
         console.keep(prefix + "repeat_rate", tally.get(REPEATS_ACKNOWLEDGED) / (double) seconds);
         console.keep(prefix + "win_p99", tally.winMillis(99));
