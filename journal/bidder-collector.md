@@ -19,6 +19,9 @@ Three bidders ran side by side on four shared Xeon vCPUs, each at 10,000 request
 G1 is 15% cheaper, and it can't stall a request for want of memory as ZGC can in a small heap. **It pays with pauses:** about 5 ms
 for each 60 MB allocated, and some 20 of 10–40 ms in a bulk edit of every campaign, on those crowded processors. `-XX:+UseZGC` remains for those who prefer the tail.
 
+On a quiet EPYC, one run each and with other changes between them, one bidder's capacity went from 67,000 requests a second on ZGC to 80,000 on G1 (`7740063`).
+At 70% of each, p99 went from 3.1 to 5.1 ms and p99.9 from 6.0 to 9.3. That was at 965 bytes a request.
+
 The 5 ms is nearly all fixed cost: roots, cards and weak tables. One thread, a tenuring threshold of 0, and more concurrent refinement
 all gave medians of 4.9 to 6.4 ms, within the noise. So only allocating less helps. Signing tokens and writing bid ids in place took a request from 965 to 630 bytes.
 The young generation stops at 64 MB because the first pause of a bulk edit copies much of it: one took 73 ms.

@@ -64,7 +64,11 @@ The workload has one field order, which flatters a design that learns. So the sa
 | Fields shuffled anew in every request | 4.4 | **10.9** |
 
 The second and third rows are why each exchange has phrases of its own. The last is the price: we know of no exchange that does it.
-A new phrase allocates, and a thread forgets them all at 8,192.
+
+**A known cost.** Each new phrase allocates about 200 bytes, and a thread forgets every exchange's phrases at 8,192. So field
+names that never repeat, such as ids used as keys, are dear. A 1.3 KB request with 10 of them took 5.3 µs and 2.2 KB, where the cursor took
+2.5 µs and nothing. With 50 UUIDs it took 16 µs and 18 KB against 3.2 µs, which at full rate means many more collections. Answers stay right.
+The cure would be to parse without learning once a request has brought too many new phrases. It is not built.
 
 Tried on top, and dropped:
 
