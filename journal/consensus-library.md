@@ -62,6 +62,8 @@ Gaps between win receipts, with five processes 70-150 ms apart on 32 shared core
 | `kill -9`, next in line stands | 0.92, 1.14, 1.26, 1.35, 2.04 s |
 | SIGSTOP | 1.47, 2.01, 2.53 s |
 
+That has since been replaced; see [losing a leader](leader-failover.md).
+
 ## What is still weak
 
 Renewals share the log with notices. When the replicas were starved of CPU (load average over 200) and the sender

@@ -63,3 +63,11 @@ At a36eed0, 1 of 100,000 fresh seeds from 48680608312237 failed, in the same way
 most replicas had logged their time again, which they do once a second. No money was wrong. The effect is that a midnight during an outage is
 noticed up to a second after it. Either replicas should log their time on seeing a new leader, or the check should allow that second;
 neither has been changed.
+
+## Wall time after an outage
+
+Two seeds ended within a second of an outage, with the books' wall time over 5 s behind. Replicas
+reported only once a second, and a real one could also wait 2.5 s on a silent leader. They now report on starting and on
+hearing of a new leader, and wait for no answer. The model does the same, and retries after 200 ms as the product always
+did. The check is unchanged. It could still fail if a run's last edit survives an election and the run ends before the
+next commit, which no system could prevent.
