@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.tamberlane.promisecheck.cluster.Admin;
@@ -31,7 +33,10 @@ public record Faults(Cluster cluster, Admin admin, History history, Tasks tasks,
         PARTITION_LEADER(true),
         PARTITION_PAST_WINDOW(false),
         EMPTY_DISK(false),
-        ROLL_BACK_DISK(true);
+        ROLL_BACK_DISK(true),
+        STUTTER_LEADER(true),
+        FREEZE_IN_ELECTION(true),
+        PARTITION_LEADER_BRIEFLY(true);
 
         final boolean stopsLeader;
 
@@ -40,8 +45,15 @@ public record Faults(Cluster cluster, Admin admin, History history, Tasks tasks,
         }
     }
 
+    /** These aim at the quick election, which spares a leader in its first 10 s. */
+    private static final Set<Fault> ON_SETTLED_LEADER =
+            Set.of(Fault.STUTTER_LEADER, Fault.FREEZE_IN_ELECTION, Fault.PARTITION_LEADER_BRIEFLY);
+
     public void causeAll() throws IOException, InterruptedException {
         for (Fault fault : shuffled(List.of(Fault.values()))) {
+            if (ON_SETTLED_LEADER.contains(fault)) {
+                Thread.sleep(9000);
+            }
             System.out.printf("%6.1f s  %s%n", History.now() / 1e6, fault);
             cause(fault);
             cluster.awaitReady();
@@ -105,6 +117,22 @@ public record Faults(Cluster cluster, Admin admin, History history, Tasks tasks,
                             Files.createTempDirectory(cluster.dir().getParent(), "empty"));
                 });
             case ROLL_BACK_DISK -> rollBack(ledgers, cuts);
+            case STUTTER_LEADER -> {
+                // It wakes while the followers confer, vote, or have just chosen another.
+                freeze(leader, random.nextInt(250, 600), () -> cuts.singly(ledgers));
+                for (int i = 0; i < 8; i++) {
+                    Thread.sleep(random.nextInt(20, 400));
+                    freeze(leader, random.nextInt(100, 800), () -> {});
+                }
+            }
+            case FREEZE_IN_ELECTION ->
+                freeze(leader, random.nextInt(0, 1000), () -> {
+                    List<Node> bystanders = nearestLast(leader.getFirst(), followers);
+                    cuts.singly(bystanders.subList(0, bystanders.size() - 1));
+                    Thread.sleep(random.nextInt(250, 650));
+                    freeze(List.of(bystanders.getLast()), random.nextInt(500, 3000), () -> {});
+                });
+            case PARTITION_LEADER_BRIEFLY -> partition(leader.getFirst().region(), () -> cuts.singly(ledgers));
         }
     }
 
@@ -174,6 +202,13 @@ public record Faults(Cluster cluster, Admin admin, History history, Tasks tasks,
         var copy = new ArrayList<>(items);
         Collections.shuffle(copy, random);
         return copy;
+    }
+
+    /** The leader's neighbour, if it has one, is the likeliest to stand for election. */
+    private static List<Node> nearestLast(Node leader, List<Node> followers) {
+        return followers.stream()
+                .sorted(Comparator.comparing(node -> node.region().equals(leader.region())))
+                .toList();
     }
 
     private static List<Node> outside(String region, List<Node> nodes) {
