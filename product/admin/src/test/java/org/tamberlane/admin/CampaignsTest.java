@@ -180,6 +180,19 @@ class CampaignsTest extends ApiTest {
     }
 
     @Test
+    void aBatchThatCommitsTwiceIsCountedAsTheChangesItMade() {
+        List<String> ids = create(3);
+        for (String id : ids) {
+            MemoryShard shard = api.shardOf(id);
+            shard.beforeSubmit = shard::commit;
+        }
+        String file = "id,version,daily_budget\n" + lines(ids.stream().map(id -> id + ",1,777"));
+        JsonNode summary = api.bulk("PATCH", "", file).expect(200).json();
+        assertThat(summary.get("updated").asInt()).isEqualTo(3);
+        assertThat(summary.get("unchanged").asInt()).isZero();
+    }
+
+    @Test
     void aCutThatComesBetweenCheckAndCommitStands() {
         create(1);
         onceBeforeSubmit("c0", () -> api.patch("c0", "{\"daily_budget\": 40}"));

@@ -50,7 +50,7 @@ final class BulkCommit {
             switch (planned.change().kind()) {
                 case RECALL -> recalls.add(planned);
                 case UPDATE, CREATE -> others.add(planned);
-                case NONE -> tally.add(WriteOutcome.Kind.UNCHANGED);
+                case NONE -> tally.add(Change.Kind.NONE);
             }
         }
         List<Row> overtaken = commitInBatches(recalls);
@@ -86,7 +86,8 @@ final class BulkCommit {
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (Editor.stored(outcomes.get(i))) {
-                tally.add(outcomes.get(i).kind());
+                // By the plan: a batch that is sent again after a change of leader finds its own work done.
+                tally.add(batch.rows.get(i).change().kind());
             } else {
                 overtaken.add(batch.rows.get(i).row());
             }

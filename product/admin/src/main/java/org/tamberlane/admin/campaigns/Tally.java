@@ -3,7 +3,6 @@ package org.tamberlane.admin.campaigns;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.json.Json;
 
 /** How many rows of a bulk edit came to each end. */
@@ -16,11 +15,7 @@ final class Tally {
         var tally = new Tally();
         ArrayNode described = Json.MAPPER.createArrayNode();
         for (Change change : changes) {
-            switch (change.kind()) {
-                case CREATE -> tally.created++;
-                case RECALL, UPDATE -> tally.updated++;
-                case NONE -> tally.unchanged++;
-            }
+            tally.add(change.kind());
             if (change.kind() != Change.Kind.NONE) {
                 described.add(change.describe());
             }
@@ -28,11 +23,11 @@ final class Tally {
         return tally.json().put("dry_run", true).set("changes", described);
     }
 
-    synchronized void add(WriteOutcome.Kind kind) {
+    synchronized void add(Change.Kind kind) {
         switch (kind) {
-            case CREATED -> created++;
-            case UPDATED -> updated++;
-            default -> unchanged++;
+            case CREATE -> created++;
+            case RECALL, UPDATE -> updated++;
+            case NONE -> unchanged++;
         }
     }
 
