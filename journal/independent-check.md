@@ -109,3 +109,38 @@ No commit loosens a check, or changes an existing seed, rate or promised time.
 
 After the last change to the product (a36eed0, the expiry of unused leases), it ran once more, on one shard with seed 79934219. Every check
 held: 252,331 bids with none late and 32 undecided, 78,040 acknowledged wins saved once, cuts within 1,118 ms, and money back in 38.2 s of the 50 allowed.
+
+## The second round of speed work, from 6ab5048 to 173e28c
+
+A model that wrote none of it read the changes against the promises and the docs, and compared the product with 6ab5048. It found no
+broken promise and no wrong answer.
+
+| Compared | On | Result |
+|---|---|---|
+| 150,000 requests, mutated from samples, against about 800 campaigns under edit | 7740063, 173e28c | The same candidates, costs, no-bid reasons and response bytes. The same 24,283 were refused; their messages were not compared |
+| 58 admin calls: import, export and patches of 5,000 campaigns, and bad files | 7a2c52e | The same bytes |
+| `simulate-delivery MIXED NARROW LAST_DOLLARS` with 40 bidders | 7740063 | Spend within 0.3 points |
+| A rolling upgrade of all 13 nodes under load | 7740063 | The audit passed |
+| Two, then three, of five ledger nodes upgraded; the leader frozen twice and killed once | 287f571 | The audit passed, with a new leader after 1.4, 0.8 and 0.4 s |
+| Sockets: mixed pipelines, half-closes, resets, clients that never read | 7740063, 7a2c52e | Answers in order, no spinning, no descriptor left open. Over TLS too, but for half-closes |
+| HTTPS with RSA, P-256, P-384, P-521 and Ed25519 keys, on TLS 1.2 and 1.3 | 7740063 | All work, except Ed25519 on TLS 1.2. That was not tried on 6ab5048 |
+
+It found three smaller things:
+
+- **A doubt is a new message under the old version number.** A node from 6ab5048 logs an error and drops the link at each one. Only a ledger in mid-upgrade sees it.
+- **Names that never repeat slow the request reader**, and make garbage where there was none. With 50 UUIDs as keys in `ext`, a read takes
+  16 µs and leaves 18 KB, against 3.2 µs. Shuffled fields take 8.2 µs against 3.7. Pretty-printing costs no more than before.
+- **`bench` finds capacity more leniently.** It takes the highest step that was carried for 4 s, even above one that failed. It used to bisect
+  with 5 s probes, so old and new capacities are not alike. The audit became stricter, and no check in it or the simulator was loosened.
+
+The promise check had no fault that ends during an election, so 7a2c52e adds three: a leader that stutters, a successor frozen as it stands, and a
+partition of about a second. Every run since is listed, and every check held in each.
+
+| Seed | Shards | Product | Bids | Undecided | Acknowledged wins | Worst single cut | Money still held |
+|---|---|---|---|---|---|---|---|
+| 368509805 | 1 | 287f571 | 332,136 | 43 | 95,247 | 1,171 ms | 31.7 s |
+| 77112959 | 1 | 173e28c | 330,444 | 0 | 92,878 | 1,226 ms | 39.5 s |
+| 152953161 | 2 | 173e28c | 351,479 | 1 | 95,591 | 1,141 ms | 33.2 s |
+
+No run cuts a leader off from only some replicas, or only from the brokers: a local cluster can cut only whole regions. 4e965b5, which changes how
+a bulk edit counts its rows, was read and not run.
