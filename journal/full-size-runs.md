@@ -85,6 +85,57 @@ We were sure of the second. It made each turn shorter, but left the feedback, an
 refusing work broke the loop. A bidder that nobody admits stays where it is, which is what it should have done. Giving bidders
 more patience would have slowed every real fail-over, so we did not try it.
 
+## After the speed work: 45 cores became 27, and most of that was not the code
+
+We ran 1.2 M/s again on 16 machines, each with a bidder and its generator (4 threads, 512 connections, a pre-touched 3 GB heap).
+Every run is here, in order. Each passed its audit, and we read each verdict.
+
+| Commit | Run | Servers' cores | Generators' cores | p99, ms |
+|---|---|---|---|---|
+| `95bc890` | Two bidders, 97,000/s, to try the scripts | 4.0 | 2.6 | 36, on a host that withheld 1.5 vCPUs |
+| `ae46bb6` | 59 s measured, with one replica missing | 36.8 | 35.7 | 15 |
+| `c29c844` | 73 s, half the bidders on ZGC | 36.5 | 35.4 | 5.2 |
+| `173e28c` | 360 s | 27.1 | 28.2 | 13 |
+| `173e28c` | 360 s again | 26.8 | 28.0 | 9.9 |
+| `6ab5048` | 50 s, four threads a bidder | 35.2 | 27.5 | 4.4 |
+| `173e28c` | The same, next, on the same machines | 29.1 | 28.2 | 8.6 |
+
+Between the third and fourth rows no server code changed, and the cost fell by a quarter. So did the generator's, and the kernel's
+share stayed at 53%. The processors were the same model; we guess at busier sibling threads or caches, and could not see them. Length
+explains little: the long runs' first minute cost 28. We had been about to report 45 against 27. The last two rows were run
+to separate hosts from code, and the code's part is **17%**. The 45 was an older commit on other hosts, with 21 bidders, so we can't divide up the rest.
+Always record the generator's CPU beside the servers'.
+
+In that pair the bidders' user time went from 18.0 to 12.4 cores, and their kernel time stayed at 13.5. A profile of `ae46bb6` had
+sending at 38% of a bidder (21 points of it delivery over loopback), receiving 9%, epoll 5%, parsing 15% and the auction 15%. The timer
+that guards against late bids was 1%. With the kernel at 13 cores and the control plane near 3, the goal of 24 leaves 8 for the bidders' Java, which takes 11.
+On a real network a bidder would not deliver its answers to the exchange's socket, but it would take in the requests' packets; we have not measured that.
+
+### The tail is mostly the hosts'
+
+Sorted by each machine's `steal` in each second, p99 was 2.2 ms in the quietest 60% of seconds and 84 ms in the worst 11%. That is a
+correlation, and the goal is still missed: we report the whole run, and dropped no machine.
+
+| Tried | Result |
+|---|---|
+| Idle-priority loops on every vCPU for 30 s, on the guess that waking a halted vCPU was the delay | Wrong, and far worse: p99 100 ms and 10–12% of answers late or missing. No bid was late |
+| Five seconds of synthetic load beforehand, to find the bad hosts | It flagged one of the two worst and not the other. Steal comes and goes within a minute |
+| ZGC on every second machine | The median machine had p99 3.3 ms against G1's 4.2, and p99.9 6.5 against 8.3. ZGC took 3–5% more CPU and 110 MB more. Eight machines each, on uneven hosts, so it is weak evidence |
+
+We meant the threads to be 70% busy, but the hosts' speed is known only once a run has begun. They were 63–66% busy on the slow ones and 48% on the fast.
+
+### A silent leader
+
+On `ae46bb6` a stopped leader cost 1.65 s with no bids, and a second dip of about a second after it. With the quick election it cost 0.45 s,
+0.2 s and under 0.1 s, and no such dip. The first of these had only four replicas and was won from another region, so it is not
+like for like. Even a new leader within 0.8 s is too late for permits, which begin to run out after about 1.1 s. No election started falsely in 16 minutes at the full rate.
+
+### A replica that never joined
+
+In the first large run one ledger node said "there is no leader" throughout, while its links were up and no node logged anything. Its peers
+dialled it, and hung up two round trips later, about every 0.7 s. We suspected a loop of redials. In fact we had reused a
+certificate made for a smaller fleet, which did not name that host; `config keygen` makes only what is missing, and `config check` passed it. The first failed probe of a peer is now logged.
+
 ## Left open
 
 - A broker's death, or a leader's, was not tried with 600 bidders. Admission should hold, and will spread the move over some seconds.
