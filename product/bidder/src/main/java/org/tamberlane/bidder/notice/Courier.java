@@ -20,6 +20,8 @@ final class Courier {
         final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
         String sentTo = "";
         long sentNanos;
+        /** The place of its latest sending among all sendings. */
+        long sending;
 
         Batch(Message.Notices message) {
             this.message = message;
@@ -30,6 +32,10 @@ final class Courier {
     private final Outbox outbox;
     private final Map<Long, Batch> batchesById = new LinkedHashMap<>();
     private long lastId;
+    private long sendings;
+    private long latestAnsweredSending;
+    private boolean answeredSinceTick;
+    private long answeredNanos = Long.MIN_VALUE;
 
     /** {@code firstId} must differ between runs, so that a receipt for an earlier process matches nothing. */
     Courier(int shard, Outbox outbox, long firstId) {
@@ -49,18 +55,31 @@ final class Courier {
         Batch batch = batchesById.get(message.batch());
         if (batch != null
                 && batch.message.notices().size() == message.receipts().size()) {
+            latestAnsweredSending = Math.max(latestAnsweredSending, batch.sending);
+            answeredSinceTick = true;
             batch.receipts.complete(message.receipts());
         }
     }
 
     void tick(String broker, long nowNanos) {
         batchesById.values().removeIf(batch -> batch.receipts.isDone());
+        if (answeredSinceTick) {
+            answeredSinceTick = false;
+            answeredNanos = nowNanos;
+        }
         for (Batch batch : batchesById.values()) {
-            if (!batch.sentTo.equals(broker) || nowNanos - batch.sentNanos >= REPEAT_NANOS) {
+            if (!batch.sentTo.equals(broker) || seemsLost(batch, nowNanos)) {
+                batch.sending = ++sendings;
                 batch.sentTo = broker;
                 batch.sentNanos = nowNanos;
                 outbox.send(broker, batch.message);
             }
         }
+    }
+
+    /** While earlier batches are still being answered, this one is only in a queue, which copies would lengthen. */
+    private boolean seemsLost(Batch batch, long nowNanos) {
+        boolean overtaken = latestAnsweredSending > batch.sending;
+        return nowNanos - (overtaken ? batch.sentNanos : Math.max(batch.sentNanos, answeredNanos)) >= REPEAT_NANOS;
     }
 }

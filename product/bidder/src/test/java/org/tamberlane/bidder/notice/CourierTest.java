@@ -1,0 +1,48 @@
+package org.tamberlane.bidder.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Receipt;
+
+class CourierTest {
+    private static final long MILLIS = 1_000_000;
+
+    private final List<Long> sent = new ArrayList<>();
+    private final Courier courier = new Courier(0, (_, message) -> sent.add(((Message.Notices) message).batch()), 0);
+
+    @BeforeEach
+    void sendThree() {
+        for (int i = 0; i < 3; i++) {
+            var _ = courier.carry(List.of(Samples.win(i)));
+        }
+        courier.tick("a", 0);
+        sent.clear();
+    }
+
+    @Test
+    void aBatchInAMovingQueueIsRepeatedOnlyOnceTheQueueStops() {
+        answer(1, 700);
+        answer(2, 1_400);
+        courier.tick("a", 2_100 * MILLIS);
+        assertThat(sent).isEmpty();
+        courier.tick("a", 2_200 * MILLIS);
+        assertThat(sent).containsExactly(3L);
+    }
+
+    @Test
+    void anOvertakenBatchIsRepeatedThoughOthersAreAnswered() {
+        answer(2, 700);
+        courier.tick("a", 800 * MILLIS);
+        assertThat(sent).containsExactly(1L);
+    }
+
+    private void answer(long batch, long atMillis) {
+        courier.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)));
+        courier.tick("a", atMillis * MILLIS);
+    }
+}
