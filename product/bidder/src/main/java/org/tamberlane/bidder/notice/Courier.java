@@ -22,6 +22,8 @@ final class Courier {
         long sentNanos;
         /** The place of its latest sending among all sendings. */
         long sending;
+        /** The same for its first sending to this broker. A receipt may be for that one. */
+        long firstSending;
 
         Batch(Message.Notices message) {
             this.message = message;
@@ -55,7 +57,7 @@ final class Courier {
         Batch batch = batchesById.get(message.batch());
         if (batch != null
                 && batch.message.notices().size() == message.receipts().size()) {
-            latestAnsweredSending = Math.max(latestAnsweredSending, batch.sending);
+            latestAnsweredSending = Math.max(latestAnsweredSending, batch.firstSending);
             answeredSinceTick = true;
             batch.receipts.complete(message.receipts());
         }
@@ -70,6 +72,9 @@ final class Courier {
         for (Batch batch : batchesById.values()) {
             if (!batch.sentTo.equals(broker) || seemsLost(batch, nowNanos)) {
                 batch.sending = ++sendings;
+                if (!batch.sentTo.equals(broker)) {
+                    batch.firstSending = batch.sending;
+                }
                 batch.sentTo = broker;
                 batch.sentNanos = nowNanos;
                 outbox.send(broker, batch.message);

@@ -41,6 +41,19 @@ class CourierTest {
         assertThat(sent).containsExactly(1L);
     }
 
+    @Test
+    void aReceiptForARepeatedBatchDoesNotMakeLaterOnesLookOvertaken() {
+        courier.tick("a", 100 * MILLIS);
+        var _ = courier.carry(List.of(Samples.win(4)));
+        courier.tick("a", 500 * MILLIS);
+        courier.tick("a", 800 * MILLIS);
+        assertThat(sent).containsExactly(4L, 1L, 2L, 3L);
+
+        answer(1, 1_000);
+        answer(2, 1_400);
+        assertThat(sent).hasSize(4);
+    }
+
     private void answer(long batch, long atMillis) {
         courier.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)));
         courier.tick("a", atMillis * MILLIS);
