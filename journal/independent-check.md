@@ -144,3 +144,8 @@ partition of about a second. Every run since is listed, and every check held in 
 
 No run cuts a leader off from only some replicas, or only from the brokers: a local cluster can cut only whole regions. 4e965b5, which changes how
 a bulk edit counts its rows, was read and not run.
+
+On 80337da, which repeats fewer notices and slows an overloaded ledger's time, the promise check ran once, on one shard with seed 644154620, and
+every check held: 319,839 bids with none late and 2 undecided, 93,111 acknowledged wins saved once, single cuts within 762 ms, and money last
+seen held after 31.7 s of the 50 allowed. The run does not overload the ledger, so the slowing of time was only read. One 800 ms stall made that commit's
+`Courier` send every later batch twice while its queue stayed slow; db31308 ends that in a probe of the class alone, and has had no promise check.
