@@ -32,10 +32,11 @@ To provoke it, we ran the same seed with three threads a bidder, and pinned the 
 |---|---|---|---|---|
 | 6 | `173e28c` | 22,000, 4.5 s | 7.6 M | 358 wins |
 | 6 | `80337da` | 122,000, 0.9 s | 0 | None |
-| 3 | `80337da` | 0 | 3.6 M | None so far |
+| 3 | `80337da` | 0 | 3.6 M | None |
 
 The second row never fell far enough behind to drop wins, so it shows the first change alone. The third **failed its audit**: the ledger was still starved when
-the run ended, and 13,222 wins that had got 503 were not yet in its log. Three bidders' spools still held 34 MB.
+the run ended, and 13,222 wins that had got 503 were not yet in its log. Three bidders' spools still held 34 MB. We started that cluster again
+with enough processors. The spools emptied, all 13,222 were saved, none was written off, and the same record then passed.
 
 The first rule had a flaw, which review found. A receipt was credited to a batch's latest copy, so after one stall every later batch looked overtaken,
 and was sent twice for as long as the queue lasted. It is now credited to the first.
