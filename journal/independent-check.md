@@ -148,7 +148,7 @@ a bulk edit counts its rows, was read and not run.
 On 80337da, which repeats fewer notices and slows an overloaded ledger's time, the promise check ran once, on one shard with seed 644154620, and
 every check held: 319,839 bids with none late and 2 undecided, 93,111 acknowledged wins saved once, single cuts within 762 ms, and money last
 seen held after 31.7 s of the 50 allowed. The run does not overload the ledger, so the slowing of time was only read. One 800 ms stall made that commit's
-`Courier` send every later batch twice while its queue stayed slow; db31308 ends that in a probe of the class alone, and has had no promise check.
+`Courier` send every later batch twice while its queue stayed slow; db31308 ends that in a probe of the class alone.
 
 After db31308 changed when a bidder repeats a batch of notices, the promise check ran once on 97f8d03, which has the same product, with seed 276739933 and two shards.
 Every check held: 301,568 bids were on time and 7 undecided, 84,877 acknowledged wins were saved once, the worst single cut took 1,132 ms, and money was last seen held after 33.2 s (58.7 s with ledger outages).
