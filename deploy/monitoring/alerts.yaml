@@ -53,6 +53,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds wins that the ledger does not have. Keep its disk."
+      - alert: MoneyReturningLate
+        expr: max by (shard) (tamberlane_ledger_closing_delay_seconds) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} is behind on wins, so it keeps lost bids' money held."
       - alert: WinsRefused
         expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved"}[10m])) > 0
         labels: {severity: ticket}

@@ -107,36 +107,6 @@ class LeaderTest {
     }
 
     @Test
-    void ledgerTimeCrawlsWhileWinsAreTurnedAwayAndThenRecovers() {
-        var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);
-        var wins = new Notices(0, 1, Collections.nCopies(250_000, win));
-        leader.receive("broker", wins);
-        for (int second = 0; second < 60; second++) {
-            leader.receive("broker", wins);
-            for (int i = 0; i < 10; i++) {
-                now += 100 * MILLI;
-                story.books.apply(leader.poll(now, 0), _ -> {});
-            }
-        }
-        assertThat(ledgerMillis()).isEqualTo(3_000);
-
-        pollFor(5_000, true);
-        long before = ledgerMillis();
-        pollFor(10_000, true);
-        assertThat(ledgerMillis() - before).isBetween(9_900L, 10_100L);
-    }
-
-    @Test
-    void shedLossesDoNotSlowLedgerTime() {
-        var loss = new Notice(Notice.Kind.FINAL_LOSS, story.holder().want(1).bid(), 0, 0);
-        for (int i = 0; i < 100; i++) {
-            leader.receive("broker", new Notices(0, 1, Collections.nCopies(10_000, loss)));
-        }
-        pollFor(2_000, true);
-        assertThat(ledgerMillis()).isGreaterThan(1_800);
-    }
-
-    @Test
     void renewalsPassNoticesThatTheLogHasNoRoomFor() {
         Story.Holder broker = story.holder().want(1);
         leader.receive("broker", new Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, broker.bid(), 1, 0))));

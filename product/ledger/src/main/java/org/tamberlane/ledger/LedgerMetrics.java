@@ -61,6 +61,11 @@ final class LedgerMetrics {
                 shard -> shard.log().status().appliedIndex());
         gauge(
                 shards,
+                "closing_delay_seconds",
+                "How much later than usual lost bids' money returns, because bidders are behind with their wins.",
+                shard -> shard.books().withBooks(books -> books.state().closingDelayMillis()) / 1e3);
+        gauge(
+                shards,
                 "win_log_bytes",
                 "The size of the wins kept here.",
                 shard -> shard.books().winLog().endOffset()

@@ -53,7 +53,7 @@ public final class Uplink implements AutoCloseable {
                     listenerByShard.apply(shard),
                     new SecureRandom(),
                     System.nanoTime()));
-            newDesks.add(new NoticeDesk(shard, self.dataDir(), this::send, control));
+            newDesks.add(new NoticeDesk(shard, self.dataDir(), this::send, control, System.nanoTime()));
         }
         wallets = List.copyOf(newWallets);
         desks = List.copyOf(newDesks);
@@ -127,8 +127,11 @@ public final class Uplink implements AutoCloseable {
     private void tick() {
         try {
             for (int shard = 0; shard < wallets.size(); shard++) {
-                wallets.get(shard).tick(System.nanoTime());
-                desks.get(shard).tick(wallets.get(shard).broker(), System.nanoTime());
+                Wallet wallet = wallets.get(shard);
+                NoticeDesk desk = desks.get(shard);
+                desk.tick(wallet.broker(), wallet.newestStampMillis(), System.nanoTime());
+                wallet.setOldestWin(desk.oldestWinMillis());
+                wallet.tick(System.nanoTime());
             }
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);

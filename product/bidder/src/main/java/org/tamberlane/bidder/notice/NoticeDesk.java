@@ -40,7 +40,8 @@ public final class NoticeDesk implements AutoCloseable {
         }
     }
 
-    private record Attempt(List<Entry> entries, CompletableFuture<List<Receipt>> receipts, long startNanos) {}
+    private record Attempt(
+            List<Entry> entries, Runnable onCommitted, CompletableFuture<List<Receipt>> receipts, long startNanos) {}
 
     private final Executor control;
     private final Courier courier;
@@ -49,13 +50,19 @@ public final class NoticeDesk implements AutoCloseable {
     private final Batches<Entry> newWins = new Batches<>(WIN_GAP_NANOS);
     private final Batches<Entry> newLosses = new Batches<>(LOSS_GAP_NANOS);
     private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+    private final Arrears arrears = new Arrears();
+    private final AtomicInteger forwarding = new AtomicInteger();
+
     /** Notices that only this process's memory holds. */
     private final AtomicInteger inMemory = new AtomicInteger();
 
-    public NoticeDesk(int shard, Path dataDir, Outbox outbox, Executor control) throws IOException {
+    public NoticeDesk(int shard, Path dataDir, Outbox outbox, Executor control, long nowNanos) throws IOException {
         this.control = control;
         courier = new Courier(shard, outbox, new SecureRandom().nextLong(1L << 48));
-        spool = new SpoolKeeper(new Spool(shard, dataDir), this::commitEventually);
+        var files = new Spool(shard, dataDir);
+        // What an earlier process left may be of any age.
+        files.emptied().thenRun(arrears.add(0, nowNanos));
+        spool = new SpoolKeeper(files, this::commitEventually);
     }
 
     /** {@code sender} hears the outcome once, on any thread. */
@@ -69,18 +76,26 @@ public final class NoticeDesk implements AutoCloseable {
         }
     }
 
-    public void tick(String broker, long nowNanos) {
-        newWins.takeDue(nowNanos, isOverloaded()).forEach(batch -> start(batch, nowNanos));
-        newLosses.takeDue(nowNanos, false).forEach(batch -> start(batch, nowNanos));
+    /** {@code stampMillis} is the newest that the bidder has heard. */
+    public void tick(String broker, long stampMillis, long nowNanos) {
+        newWins.takeDue(nowNanos, isOverloaded())
+                .forEach(batch -> start(batch, arrears.add(stampMillis, nowNanos), nowNanos));
+        newLosses.takeDue(nowNanos, false).forEach(batch -> start(batch, () -> {}, nowNanos));
         Attempt oldest;
         while ((oldest = attempts.peek()) != null
                 && (oldest.receipts().isDone() || nowNanos - oldest.startNanos() >= PATIENCE_NANOS)) {
             attempts.remove();
             if (oldest.receipts().cancel(false)) {
-                giveUp(oldest.entries());
+                giveUp(oldest.entries(), oldest.onCommitted());
             }
         }
         courier.tick(broker, nowNanos);
+        arrears.tick(forwarding.get() > 0, nowNanos);
+    }
+
+    /** The stamp under which the oldest uncommitted win was taken, as of the last tick. */
+    public long oldestWinMillis() {
+        return arrears.oldestStampMillis();
     }
 
     public void receive(Message.Receipts receipts) {
@@ -99,40 +114,46 @@ public final class NoticeDesk implements AutoCloseable {
         return spool.bytes();
     }
 
-    private void start(List<Entry> batch, long nowNanos) {
+    private void start(List<Entry> batch, Runnable onCommitted, long nowNanos) {
         if (isOverloaded()) {
-            giveUp(batch);
+            giveUp(batch, onCommitted);
             return;
         }
         CompletableFuture<List<Receipt>> receipts =
                 courier.carry(batch.stream().map(Entry::notice).toList());
-        attempts.add(new Attempt(batch, receipts, nowNanos));
+        attempts.add(new Attempt(batch, onCommitted, receipts, nowNanos));
         receipts.thenAccept(given -> {
             for (int i = 0; i < batch.size(); i++) {
                 batch.get(i).sender().accept(given.get(i) == Receipt.SAVED ? NoticeOutcome.SAVED : NoticeOutcome.GONE);
             }
             inMemory.addAndGet(-batch.size());
+            onCommitted.run();
         });
     }
 
-    private void giveUp(List<Entry> batch) {
+    private void giveUp(List<Entry> batch, Runnable onCommitted) {
         List<Notice> wins =
                 batch.stream().filter(Entry::isWin).map(Entry::notice).toList();
-        (wins.isEmpty() ? CompletableFuture.completedFuture(true) : spool.save(wins)).thenAccept(saved -> {
+        (wins.isEmpty() ? CompletableFuture.completedFuture(true) : spool.save(wins, onCommitted)).thenAccept(saved -> {
             for (Entry entry : batch) {
                 entry.sender().accept(saved && entry.isWin() ? NoticeOutcome.SPOOLED : NoticeOutcome.UNSAVED);
             }
             inMemory.addAndGet(saved ? -batch.size() : wins.size() - batch.size());
             if (!saved) {
-                commitEventually(wins).thenRun(() -> inMemory.addAndGet(-wins.size()));
+                commitEventually(wins)
+                        .thenRun(() -> inMemory.addAndGet(-wins.size()))
+                        .thenRun(onCommitted);
             }
         });
     }
 
     private CompletableFuture<?> commitEventually(List<Notice> wins) {
+        forwarding.incrementAndGet();
         return CompletableFuture.allOf(Batches.split(wins).stream()
-                .map(batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(courier::carry, control))
-                .toArray(CompletableFuture<?>[]::new));
+                        .map(batch ->
+                                CompletableFuture.completedFuture(batch).thenComposeAsync(courier::carry, control))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> forwarding.decrementAndGet());
     }
 
     @Override

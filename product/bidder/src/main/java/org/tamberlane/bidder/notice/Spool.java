@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ final class Spool implements AutoCloseable {
     /** A segment's notices, a list for each record. {@code damaged}: it also has bytes that are no record. */
     record Segment(Path file, List<List<Notice>> batches, boolean damaged) {}
 
+    private record Waiting(Path file, CompletableFuture<Void> removed) {
+        Waiting(Path file) {
+            this(file, new CompletableFuture<>());
+        }
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final int MARK_VERSION_1 = 0x544E5301;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -41,7 +48,7 @@ final class Spool implements AutoCloseable {
 
     private final int shard;
     private final Path folder;
-    private final ArrayDeque<Path> segments = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> segments = new ArrayDeque<>();
     private long lastNumber;
     /** Appends to the last segment. No segment is appended to after a failure, a restart or being read. */
     private @Nullable FileChannel writer;
@@ -59,11 +66,11 @@ final class Spool implements AutoCloseable {
                     lastNumber = Long.parseLong(name.substring(0, 18));
                 }
                 if (name.endsWith(SUFFIX)) {
-                    segments.add(file);
+                    segments.add(new Waiting(file));
                 }
             }
         }
-        bytes = segments.stream().mapToLong(file -> file.toFile().length()).sum();
+        bytes = segments.stream().mapToLong(each -> each.file.toFile().length()).sum();
     }
 
     /** Returns once the batches are on disk. */
@@ -91,17 +98,22 @@ final class Spool implements AutoCloseable {
 
     /** The oldest segment, which stays until it is {@link #remove removed}. */
     Optional<Segment> oldest() throws IOException {
-        Path file;
+        Waiting oldest;
         synchronized (this) {
-            file = segments.peek();
+            oldest = segments.peek();
             if (segments.size() == 1) {
                 close();
             }
         }
-        return file == null ? Optional.empty() : Optional.of(read(file));
+        return oldest == null ? Optional.empty() : Optional.of(read(oldest.file));
     }
 
-    /** Call once its notices have committed. A damaged segment is set aside, not deleted. */
+    /** Completes once all that the spool holds now has been removed. */
+    synchronized CompletableFuture<Void> emptied() {
+        return segments.isEmpty() ? CompletableFuture.completedFuture(null) : segments.getLast().removed;
+    }
+
+    /** Call once the oldest segment's notices have committed. A damaged segment is set aside, not deleted. */
     synchronized void remove(Segment segment) throws IOException {
         long size = segment.file().toFile().length();
         if (segment.damaged()) {
@@ -111,7 +123,7 @@ final class Spool implements AutoCloseable {
         } else {
             Files.deleteIfExists(segment.file());
         }
-        segments.remove(segment.file());
+        segments.remove().removed.complete(null);
         bytes = segments.isEmpty() ? 0 : bytes - size;
     }
 
@@ -132,7 +144,7 @@ final class Spool implements AutoCloseable {
         Path file = folder.resolve("%018d%s".formatted(++lastNumber, SUFFIX));
         FileChannel started = FileChannel.open(file, CREATE_NEW, WRITE);
         writer = started;
-        segments.add(file);
+        segments.add(new Waiting(file));
         sync(folder);
         return started;
     }

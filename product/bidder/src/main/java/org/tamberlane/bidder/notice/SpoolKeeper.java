@@ -16,7 +16,7 @@ import org.tamberlane.escrow.message.Notice;
 
 /** A spool's two threads: one saves batches, many to an fsync, and one forwards them until they commit. */
 final class SpoolKeeper implements AutoCloseable {
-    private record Write(List<Notice> wins, CompletableFuture<Boolean> saved) {}
+    private record Write(List<Notice> wins, Runnable onCommitted, CompletableFuture<Boolean> saved) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(SpoolKeeper.class);
     private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
@@ -37,9 +37,9 @@ final class SpoolKeeper implements AutoCloseable {
                 Thread.ofPlatform().daemon().name("spool-forward").start(this::keepForwarding));
     }
 
-    /** Completes with whether the wins reached the disk. */
-    CompletableFuture<Boolean> save(List<Notice> wins) {
-        var write = new Write(wins, new CompletableFuture<>());
+    /** Completes with whether the wins reached the disk. If so, {@code onCommitted} runs once they are forwarded. */
+    CompletableFuture<Boolean> save(List<Notice> wins, Runnable onCommitted) {
+        var write = new Write(wins, onCommitted, new CompletableFuture<>());
         writes.add(write);
         return write.saved();
     }
@@ -64,6 +64,9 @@ final class SpoolKeeper implements AutoCloseable {
     private boolean append(List<Write> group) {
         try {
             spool.append(group.stream().map(Write::wins).toList());
+            // Only the callbacks are kept, not the wins.
+            CompletableFuture<Void> forwarded = spool.emptied();
+            group.stream().map(Write::onCommitted).forEach(forwarded::thenRun);
             failing = false;
         } catch (IOException e) {
             if (!failing) {

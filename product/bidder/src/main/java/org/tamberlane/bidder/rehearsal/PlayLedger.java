@@ -25,7 +25,7 @@ final class PlayLedger implements AutoCloseable {
 
     PlayLedger() throws IOException {
         Path folder = Files.createTempDirectory("tamberlane-rehearsal");
-        desk = new NoticeDesk(0, folder, (_, message) -> fromDesk.add(message), Runnable::run);
+        desk = new NoticeDesk(0, folder, (_, message) -> fromDesk.add(message), Runnable::run, clockNanos);
         // Receipts come in the same step, so the desk never needs its spool.
         try (Stream<Path> paths = Files.walk(folder)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
@@ -44,7 +44,7 @@ final class PlayLedger implements AutoCloseable {
 
     void step() {
         clockNanos += STEP_NANOS;
-        desk.tick("stand-in", clockNanos);
+        desk.tick("stand-in", 0, clockNanos);
         while (!fromDesk.isEmpty()) {
             var batch = (Message.Notices) Wire.decode(Wire.encode(fromDesk.remove()));
             int count = batch.notices().size();

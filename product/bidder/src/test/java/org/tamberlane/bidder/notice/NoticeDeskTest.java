@@ -36,7 +36,7 @@ class NoticeDeskTest {
     @BeforeEach
     void open() throws IOException {
         controlTasks = new LinkedBlockingQueue<>();
-        desk = new NoticeDesk(0, dataDir, (_, message) -> sent.add((Message.Notices) message), controlTasks::add);
+        desk = new NoticeDesk(0, dataDir, (_, message) -> sent.add((Message.Notices) message), controlTasks::add, 0);
     }
 
     @AfterEach
@@ -48,7 +48,7 @@ class NoticeDeskTest {
     void answersEachNoticeOnlyWithItsReceipt() {
         CompletableFuture<NoticeOutcome> first = submit(win(1));
         CompletableFuture<NoticeOutcome> second = submit(win(2));
-        desk.tick("a", 0);
+        desk.tick("a", 0, 0);
         desk.receive(new Message.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)));
         assertThat(first).isNotDone();
 
@@ -61,13 +61,13 @@ class NoticeDeskTest {
     @Test
     void repeatsAfterSilenceAndAtOnceToANewBroker() {
         submit(win(1));
-        desk.tick("a", 0);
-        desk.tick("a", 1);
+        desk.tick("a", 0, 0);
+        desk.tick("a", 0, 1);
         assertThat(sent).hasSize(1);
-        desk.tick("b", 2);
-        desk.tick("b", SECOND);
+        desk.tick("b", 0, 2);
+        desk.tick("b", 0, SECOND);
         acknowledge(Receipt.SAVED);
-        desk.tick("b", 9 * SECOND);
+        desk.tick("b", 0, 9 * SECOND);
         assertThat(sent).hasSize(3).containsOnly(sent.getFirst());
     }
 
@@ -75,16 +75,16 @@ class NoticeDeskTest {
     void aRefusedWinIsForwardedAfterARestartAndALossIsNot() throws Exception {
         CompletableFuture<NoticeOutcome> won = submit(win(1));
         CompletableFuture<NoticeOutcome> lost = submit(loss(2));
-        desk.tick("a", 0);
-        desk.tick("a", NoticeDesk.PATIENCE_NANOS);
+        desk.tick("a", 0, 0);
+        desk.tick("a", 0, NoticeDesk.PATIENCE_NANOS);
         assertThat(won.get()).isEqualTo(NoticeOutcome.SPOOLED);
         assertThat(lost.get()).isEqualTo(NoticeOutcome.UNSAVED);
 
         close();
         open();
         controlTasks.take().run();
-        desk.tick("a", 0);
-        desk.tick("a", 3600 * SECOND);
+        desk.tick("a", 0, 0);
+        desk.tick("a", 0, 3600 * SECOND);
         assertThat(sent.getLast().notices()).containsExactly(win(1));
         assertThat(desk.spoolBytes()).isPositive();
 
@@ -99,13 +99,13 @@ class NoticeDeskTest {
     void aWinThatTheDiskRefusesIsForwardedFromMemory() throws Exception {
         Files.delete(dataDir.resolve("notices-0"));
         CompletableFuture<NoticeOutcome> won = submit(win(1));
-        desk.tick("a", 0);
-        desk.tick("a", NoticeDesk.PATIENCE_NANOS);
+        desk.tick("a", 0, 0);
+        desk.tick("a", 0, NoticeDesk.PATIENCE_NANOS);
         assertThat(won.get()).isEqualTo(NoticeOutcome.UNSAVED);
 
         sent.clear();
         controlTasks.take().run();
-        desk.tick("a", 3600 * SECOND);
+        desk.tick("a", 0, 3600 * SECOND);
         assertThat(sent.getLast().notices()).containsExactly(win(1));
     }
 
@@ -118,10 +118,41 @@ class NoticeDeskTest {
         for (int i = NoticeDesk.SHED_LOSSES_AT; i < NoticeDesk.SPOOL_WINS_AT - 1; i++) {
             submit(win(i));
         }
-        desk.tick("a", 0);
+        desk.tick("a", 0, 0);
         CompletableFuture<NoticeOutcome> oneTooMany = submit(win(NoticeDesk.SPOOL_WINS_AT));
-        desk.tick("a", 1);
+        desk.tick("a", 0, 1);
         assertThat(oneTooMany.get()).isEqualTo(NoticeOutcome.SPOOLED);
+    }
+
+    @Test
+    void theOldestUncommittedWinIsDatedAndALossIsNot() {
+        submit(loss(1));
+        desk.tick("a", 100, 0);
+        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+
+        submit(win(2));
+        desk.tick("a", 200, 1);
+        Message.Notices older = sent.getLast();
+        submit(win(3));
+        desk.tick("a", 300, SECOND / 2);
+        acknowledge(Receipt.SAVED);
+        desk.tick("a", 400, SECOND / 2);
+        assertThat(desk.oldestWinMillis()).isEqualTo(200);
+
+        desk.receive(new Message.Receipts(0, older.batch(), List.of(Receipt.SAVED)));
+        desk.tick("a", 500, SECOND / 2);
+        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+    }
+
+    @Test
+    void aSpoolThatCannotBeReadStopsHoldingUpTheLedger() throws Exception {
+        close();
+        Files.createDirectory(dataDir.resolve("notices-0/000000000000000001.spool"));
+        open();
+        desk.tick("a", 100, Arrears.DISK_PATIENCE_NANOS - 1);
+        assertThat(desk.oldestWinMillis()).isZero();
+        desk.tick("a", 200, Arrears.DISK_PATIENCE_NANOS);
+        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
     }
 
     private CompletableFuture<NoticeOutcome> submit(Notice notice) {

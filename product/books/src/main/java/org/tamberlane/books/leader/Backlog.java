@@ -44,15 +44,12 @@ final class Backlog {
         }
     }
 
-    /** Returns false if it dropped wins. */
-    boolean add(String peer, Notices batch) {
+    void add(String peer, Notices batch) {
         boolean onlyLosses = batch.hasOnlyLosses();
         if (notices < (onlyLosses ? MOST_NOTICES_BEFORE_SHEDDING_LOSSES : MOST_NOTICES)) {
             (onlyLosses ? losses : wins).add(new Command.Settle(peer, batch));
             notices += batch.notices().size();
-            return true;
         }
-        return onlyLosses;
     }
 
     boolean isEmpty() {

@@ -57,11 +57,7 @@ public final class Leader {
         switch (message) {
             case Open open -> backlog.add(peer, open);
             case Renewal renewal -> backlog.add(peer, renewal);
-            case Notices notices -> {
-                if (!backlog.add(peer, notices)) {
-                    clock.slowDown();
-                }
-            }
+            case Notices notices -> backlog.add(peer, notices);
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }

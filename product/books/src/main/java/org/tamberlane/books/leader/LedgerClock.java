@@ -13,22 +13,11 @@ final class LedgerClock {
     /** A step that has not been applied by then may have been lost. */
     private static final long RETRY_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
-    private static final long SLOW_MILLIS = 5_000;
-
-    /** Not a standstill, which bidders would take for a lost broker. */
-    private static final long SLOW_FACTOR = 20;
-
     private long countedNanos;
-    private long slowMillisLeft;
     private long proposedFromMillis = -1;
 
     LedgerClock(long nowNanos) {
         countedNanos = nowNanos;
-    }
-
-    /** Makes the next few seconds count for little, so that no period closes on wins that the ledger has turned away. */
-    void slowDown() {
-        slowMillisLeft = SLOW_MILLIS;
     }
 
     /** The next step, unless the last is still uncommitted or less than {@code leastMillis} has passed. */
@@ -40,11 +29,6 @@ final class LedgerClock {
         }
         countedNanos += elapsedMillis * Terms.NANOS_PER_MILLI;
         proposedFromMillis = ledgerMillis;
-        long stepMillis = Math.min(elapsedMillis, Command.Step.LONGEST_MILLIS);
-        if (slowMillisLeft > 0) {
-            slowMillisLeft -= stepMillis;
-            stepMillis = Math.ceilDiv(stepMillis, SLOW_FACTOR);
-        }
-        return new Command.Step(ledgerMillis, stepMillis);
+        return new Command.Step(ledgerMillis, Math.min(elapsedMillis, Command.Step.LONGEST_MILLIS));
     }
 }

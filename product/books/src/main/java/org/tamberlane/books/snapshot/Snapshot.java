@@ -14,7 +14,8 @@ import java.util.zip.CRC32C;
  * and bytes. Equal books give equal bytes.
  */
 public final class Snapshot {
-    static final int FORMAT = 1;
+    /** Format 2 adds the watermarks to the header. */
+    static final int FORMAT = 2;
 
     private final byte[] header;
     private final Deque<Page.Version> pages;

@@ -8,14 +8,19 @@ import org.tamberlane.escrow.wire.WireReader;
 /** Reads a {@link Snapshot}'s header and pages, checking each before it is parsed. */
 public final class SnapshotReader {
     private final DataInputStream in;
+    private final int format;
 
     /** Reads in small pieces, so the stream should be buffered. */
     public SnapshotReader(InputStream stream) throws IOException {
         in = new DataInputStream(stream);
-        int format = in.readInt();
-        if (format != Snapshot.FORMAT) {
+        format = in.readInt();
+        if (format < 1 || format > Snapshot.FORMAT) {
             throw new IOException("snapshot format " + format + " is unknown; this version reads " + Snapshot.FORMAT);
         }
+    }
+
+    public int format() {
+        return format;
     }
 
     public WireReader next() throws IOException {

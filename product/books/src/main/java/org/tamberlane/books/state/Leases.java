@@ -9,6 +9,7 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Grantor;
 import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.lease.Watermarks;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Ended;
 import org.tamberlane.escrow.message.Message.Open;
@@ -20,6 +21,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** The brokers' leases: opening, renewing, granting and expiring. */
 final class Leases implements Grantor<LedgerAccount> {
+    final Watermarks watermarks = new Watermarks();
+
     private final Long2ObjectLinkedOpenHashMap<BrokerLease> byId = new Long2ObjectLinkedOpenHashMap<>();
     private final Timeline timeline;
     private final Catalogue catalogue;
@@ -55,6 +58,9 @@ final class Leases implements Grantor<LedgerAccount> {
             return new Ended(renewal.shard(), renewal.lease());
         }
 
+        if (!held.hasEnded()) {
+            watermarks.hear(renewal, timeline.ledgerMillis());
+        }
         return switch (held.lease.renew(renewal, timeline.ledgerMillis(), this)) {
             case OUTDATED -> null;
             case ENDED -> new Ended(renewal.shard(), renewal.lease());
@@ -79,6 +85,7 @@ final class Leases implements Grantor<LedgerAccount> {
             }
         }
         byId.values().removeIf(held -> held.hasEnded() && held.accounts().isEmpty());
+        watermarks.forgetExpired(timeline.ledgerMillis());
     }
 
     /** Expires every lease, and returns the id that the next will have, which is no lower than a floor. */

@@ -135,6 +135,11 @@ public final class ShardState {
         return stops;
     }
 
+    /** How much later than usual lost bids' money returns, because bidders are behind with their wins. */
+    public long closingDelayMillis() {
+        return timeline.closingDelayMillis(leases.watermarks);
+    }
+
     /** How many rows the win log has been handed, ever. */
     public long winCount() {
         return outcomes.wins();
@@ -149,6 +154,7 @@ public final class ShardState {
         timeline.write(header);
         header.number(catalogue.sequence).list(zones(), Zone::write);
         leases.write(header);
+        leases.watermarks.write(header);
         outcomes.write(header);
         Parts.writeStops(header, stops);
         header.list(restores, (item, epoch) -> item.number(epoch.firstLease()).number(epoch.campaigns()));
@@ -164,6 +170,9 @@ public final class ShardState {
         state.catalogue.sequence = header.amount();
         state.catalogue.zones.learn(header.list(Zone::read));
         state.leases.read(header);
+        if (snapshot.format() >= 2) {
+            state.leases.watermarks.read(header);
+        }
         state.outcomes.read(header);
         state.stops = Parts.readStops(header);
         state.restores.addAll(header.list(item -> new Epoch(item.amount(), item.index())));
@@ -180,7 +189,7 @@ public final class ShardState {
     }
 
     private void advance(long millis) {
-        timeline.advance(millis);
+        timeline.advance(millis, leases.watermarks);
         leases.expireOverdue();
         periods.closeDue();
         outcomes.forgetOld();

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.Watermarks;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -15,6 +16,12 @@ public final class Timeline {
 
     /** Added to the win window for a notice to travel and commit. */
     public static final long GRACE_MILLIS = 15_000;
+
+    /**
+     * A watermark may trail ledger time by this much before periods wait for it. The rest of the grace covers what a
+     * stamp is ahead of ledger time, one step, and a win's way from the socket to its batch.
+     */
+    private static final long WATERMARK_SLACK_MILLIS = GRACE_MILLIS - 4_000;
 
     final WallClock wallClock = new WallClock();
     private BooksSettings settings = BooksSettings.DEFAULT;
@@ -58,11 +65,19 @@ public final class Timeline {
         return firstOpenPeriod;
     }
 
-    void advance(long millis) {
+    /** How much later than usual periods close, while bidders still have wins that may belong to them. */
+    long closingDelayMillis(Watermarks watermarks) {
+        return Math.max(
+                0,
+                ledgerMillis - Math.min(ledgerMillis, watermarks.lowestMillis(ledgerMillis)) - WATERMARK_SLACK_MILLIS);
+    }
+
+    void advance(long millis, Watermarks watermarks) {
         ledgerMillis += millis;
-        if (ledgerMillis >= closeFromMillis) {
+        long closingMillis = ledgerMillis - closingDelayMillis(watermarks);
+        if (closingMillis >= closeFromMillis) {
             firstOpenPeriod =
-                    Math.max(firstOpenPeriod, periodOf(ledgerMillis - settings.winWindowMillis() - GRACE_MILLIS));
+                    Math.max(firstOpenPeriod, periodOf(closingMillis - settings.winWindowMillis() - GRACE_MILLIS));
         }
         long horizon = Math.min(ledgerMillis - settings.horizonMillis(), firstOpenPeriod * PERIOD_MILLIS);
         oldestStampMillis = Math.max(oldestStampMillis, horizon);

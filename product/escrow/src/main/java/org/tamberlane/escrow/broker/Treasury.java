@@ -8,6 +8,7 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Grantor;
 import org.tamberlane.escrow.lease.Holder;
 import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.lease.Watermarks;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
@@ -34,6 +35,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     private final Feed<Listing> listings;
     private final Long2ObjectLinkedOpenHashMap<Lease<Loan>> bidderLeases = new Long2ObjectLinkedOpenHashMap<>();
     private final ArrayDeque<Review> reviews = new ArrayDeque<>();
+    private final Watermarks watermarks = new Watermarks();
     private int leasesOpened;
     private long steadySinceNanos;
     private long repliedNanos;
@@ -65,6 +67,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
         if (lease == null) {
             return new Ended(shard, renewal.lease());
         }
+        watermarks.hear(renewal, millis(nowNanos));
         if (renewal.listingsSeen() > listings.lastSequence()) {
             // It knows generations from another broker that this one has yet to hear of.
             return null;
@@ -99,6 +102,7 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
 
     void tick(long nowNanos) {
         this.nowNanos = nowNanos;
+        watermarks.forgetExpired(millis(nowNanos));
         int accountsExpired = 0;
         for (Lease<Loan> lease : List.copyOf(bidderLeases.values())) {
             if (accountsExpired < EXPIRED_ACCOUNTS_PER_TICK && lease.isOverdue(millis(nowNanos))) {
@@ -153,6 +157,11 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     @Override
     protected void onGranted(Pool pool, long moreNanos, long nowNanos) {
         balance(pool, nowNanos);
+    }
+
+    @Override
+    protected long watermarkMillis(long nowNanos) {
+        return watermarks.lowestMillis(millis(nowNanos));
     }
 
     @Override

@@ -65,6 +65,9 @@ public abstract class Holder<A extends HeldAccount> {
 
     protected abstract void onGranted(A account, long moreNanos, long nowNanos);
 
+    /** See {@link Renewal#watermarkMillis}. */
+    protected abstract long watermarkMillis(long nowNanos);
+
     public final boolean isRenewalDue(long nowNanos) {
         return (reportsLeftOver && lastReply == sequence)
                 || nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
@@ -97,7 +100,8 @@ public abstract class Holder<A extends HeldAccount> {
         }
         reportsLeftOver = changed.size() < reports.size();
         // Closing returns whatever is not reported as used, so it must wait for the last report.
-        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closing && !reportsLeftOver, changed);
+        boolean closes = closing && !reportsLeftOver;
+        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closes, watermarkMillis(nowNanos), changed);
     }
 
     /**

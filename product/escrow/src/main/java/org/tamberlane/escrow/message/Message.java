@@ -22,6 +22,8 @@ public sealed interface Message {
      * @param lastReply the sequence of the newest reply that the holder has applied
      * @param listingsSeen the sequence of the newest listing that the holder has
      * @param closing the holder has stopped for good, so all that it has not reported as used is returned
+     * @param watermarkMillis every win that the holder, or any of its own holders, took before it knew this stamp has
+     *     committed
      * @param reports every account that changed since the last acknowledged renewal
      */
     record Renewal(
@@ -31,8 +33,23 @@ public sealed interface Message {
             long lastReply,
             long listingsSeen,
             boolean closing,
+            long watermarkMillis,
             List<Report> reports)
-            implements Message {}
+            implements Message {
+        /** The ledger has no wins to wait for. */
+        public static final long NO_WATERMARK = Long.MAX_VALUE;
+
+        public Renewal(
+                int shard,
+                long lease,
+                long sequence,
+                long lastReply,
+                long listingsSeen,
+                boolean closing,
+                List<Report> reports) {
+            this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports);
+        }
+    }
 
     /**
      * Down: acknowledges the renewal of the same sequence, and permits bidding once grants and listings are applied.

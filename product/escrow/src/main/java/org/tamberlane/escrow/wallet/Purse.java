@@ -26,6 +26,9 @@ final class Purse extends Holder<Slice> {
     /** The broker is shutting down, or its link has broken. */
     boolean brokerIsLeaving;
 
+    /** The stamp under which the bidder took its oldest uncommitted win. */
+    long oldestWinMillis = Renewal.NO_WATERMARK;
+
     private final IntConsumer onWorthTrying;
     private final Queue<Slice> touchedSlices = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Review> reviews = new ArrayDeque<>();
@@ -113,6 +116,11 @@ final class Purse extends Holder<Slice> {
             slice.deposit(moreNanos);
             watch(slice, nowNanos);
         }
+    }
+
+    @Override
+    protected long watermarkMillis(long nowNanos) {
+        return Math.min(stampMillis(), oldestWinMillis);
     }
 
     private void review(Slice slice, long nowNanos) {

@@ -54,6 +54,7 @@ public final class Wallet {
     private @Nullable Purse current;
     private @Nullable Purse next;
     private long openNonce;
+    private long newestStampMillis;
     private boolean closing;
 
     /** @param brokers best first: its own region's, in an order that spreads the bidders, then the others */
@@ -127,6 +128,18 @@ public final class Wallet {
         }
     }
 
+    /** The newest from any broker, whether or not its permit was usable. */
+    public long newestStampMillis() {
+        return newestStampMillis;
+    }
+
+    /** Says under which stamp the oldest uncommitted win was taken, so that the ledger waits for it. */
+    public void setOldestWin(long stampMillis) {
+        for (Purse purse : purses) {
+            purse.oldestWinMillis = stampMillis;
+        }
+    }
+
     public void tick(long nowNanos) {
         if (!closing) {
             changePurses(nowNanos);
@@ -165,6 +178,7 @@ public final class Wallet {
 
     private void apply(Purse replied, Reply reply, long nowNanos) {
         replied.brokerIsLeaving = reply.leaving();
+        newestStampMillis = Math.max(newestStampMillis, reply.stampMillis());
         for (Listing listing : reply.listings()) {
             if (listings.add(listing)) {
                 definitionReader.expect(listing);

@@ -15,7 +15,8 @@ import org.tamberlane.escrow.message.Receipt;
 
 /** Messages as bytes: version, shard, type, then the fields in their declared order. */
 public final class Wire {
-    private static final int VERSION = 1;
+    /** Version 2 adds a renewal's watermark. Each message is written in the lowest version that holds it. */
+    private static final int NEWEST_VERSION = 2;
 
     /** The order is part of the format. */
     private enum Type {
@@ -51,7 +52,7 @@ public final class Wire {
     }
 
     public static WireWriter write(WireWriter out, Message message) {
-        out.number(VERSION).number(message.shard());
+        out.number(hasWatermark(message) ? 2 : 1).number(message.shard());
         return switch (message) {
             case Open open ->
                 out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
@@ -71,7 +72,8 @@ public final class Wire {
     }
 
     public static Message read(WireReader in) {
-        int shard = in.expectVersion("message", VERSION).index();
+        int version = in.version("message", 1, NEWEST_VERSION);
+        int shard = in.index();
         return switch (in.choice(TYPES)) {
             case OPEN -> new Open(shard, in.number(), in.text(), in.text());
             case OPENED -> new Opened(shard, in.number(), in.amount());
@@ -83,6 +85,7 @@ public final class Wire {
                         in.amount(),
                         in.amount(),
                         in.flag(),
+                        version < 2 ? Renewal.NO_WATERMARK : in.amount(),
                         in.list(Parts::readReport));
             case REPLY ->
                 new Reply(
@@ -106,7 +109,15 @@ public final class Wire {
 
     private static WireWriter writeRenewal(WireWriter out, Renewal renewal) {
         out.number(renewal.lease()).number(renewal.sequence()).number(renewal.lastReply());
-        return out.number(renewal.listingsSeen()).flag(renewal.closing()).list(renewal.reports(), Parts::writeReport);
+        out.number(renewal.listingsSeen()).flag(renewal.closing());
+        if (hasWatermark(renewal)) {
+            out.number(renewal.watermarkMillis());
+        }
+        return out.list(renewal.reports(), Parts::writeReport);
+    }
+
+    private static boolean hasWatermark(Message message) {
+        return message instanceof Renewal renewal && renewal.watermarkMillis() != Renewal.NO_WATERMARK;
     }
 
     private static WireWriter writeReply(WireWriter out, Reply reply) {

@@ -75,11 +75,17 @@ public final class WireReader {
 
     /** Reads a format version and refuses any but the given one. */
     public WireReader expectVersion(String format, int version) {
-        long found = number();
-        if (found != version) {
-            throw new MalformedException(format + " format " + found + " is unknown; this version reads " + version);
-        }
+        version(format, version, version);
         return this;
+    }
+
+    /** Reads a format version and refuses one outside the given range. */
+    public int version(String format, int oldest, int newest) {
+        long found = number();
+        if (found < oldest || found > newest) {
+            throw new MalformedException(format + " format " + found + " is unknown; this version reads " + newest);
+        }
+        return (int) found;
     }
 
     public boolean atEnd() {

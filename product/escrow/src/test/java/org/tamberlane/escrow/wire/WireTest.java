@@ -25,6 +25,7 @@ class WireTest {
                 new Message.Open(1, -2, "holder", "region"),
                 new Message.Opened(1, Long.MIN_VALUE, 3),
                 new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
+                new Message.Renewal(1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12))),
                 new Message.Reply(
                         1,
                         2,
@@ -63,6 +64,6 @@ class WireTest {
 
     @Test
     void anotherVersionIsRefusedByName() {
-        assertThatThrownBy(() -> Wire.decode(new byte[] {2, 0, 9, 1})).hasMessageContaining("message format 2");
+        assertThatThrownBy(() -> Wire.decode(new byte[] {3, 0, 9, 1})).hasMessageContaining("message format 3");
     }
 }
