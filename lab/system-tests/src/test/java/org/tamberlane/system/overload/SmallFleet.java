@@ -89,7 +89,7 @@ final class SmallFleet implements Wallet.Listener, AutoCloseable {
                 broker.tick(nowNanos);
             });
             desk.tick(wallet.broker(), wallet.newestStampMillis(), nowNanos);
-            wallet.setOldestWin(desk.oldestWinMillis());
+            wallet.setWatermark(desk.watermarkMillis());
             wallet.tick(nowNanos);
         }
     }

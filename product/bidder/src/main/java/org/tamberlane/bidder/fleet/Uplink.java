@@ -130,7 +130,7 @@ public final class Uplink implements AutoCloseable {
                 Wallet wallet = wallets.get(shard);
                 NoticeDesk desk = desks.get(shard);
                 desk.tick(wallet.broker(), wallet.newestStampMillis(), System.nanoTime());
-                wallet.setOldestWin(desk.oldestWinMillis());
+                wallet.setWatermark(desk.watermarkMillis());
                 wallet.tick(System.nanoTime());
             }
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);

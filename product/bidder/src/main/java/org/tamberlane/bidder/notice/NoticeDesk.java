@@ -61,7 +61,7 @@ public final class NoticeDesk implements AutoCloseable {
         courier = new Courier(shard, outbox, new SecureRandom().nextLong(1L << 48));
         var files = new Spool(shard, dataDir);
         // What an earlier process left may be of any age.
-        files.emptied().thenRun(arrears.add(0, nowNanos));
+        files.emptied().thenRun(arrears.add(0, nowNanos - Arrears.OVERDUE_NANOS));
         spool = new SpoolKeeper(files, this::commitEventually);
     }
 
@@ -93,9 +93,9 @@ public final class NoticeDesk implements AutoCloseable {
         arrears.tick(forwarding.get() > 0, nowNanos);
     }
 
-    /** The stamp under which the oldest uncommitted win was taken, as of the last tick. */
-    public long oldestWinMillis() {
-        return arrears.oldestStampMillis();
+    /** For this bidder's renewals, as of the last tick. */
+    public long watermarkMillis() {
+        return arrears.watermarkMillis();
     }
 
     public void receive(Message.Receipts receipts) {

@@ -125,23 +125,23 @@ class NoticeDeskTest {
     }
 
     @Test
-    void theOldestUncommittedWinIsDatedAndALossIsNot() {
+    void theOldestOverdueWinSetsTheWatermarkAndALossDoesNot() {
         submit(loss(1));
         desk.tick("a", 100, 0);
-        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
-
         submit(win(2));
-        desk.tick("a", 200, 1);
+        desk.tick("a", 200, SECOND / 2);
         Message.Notices older = sent.getLast();
         submit(win(3));
-        desk.tick("a", 300, SECOND / 2);
+        desk.tick("a", 300, 3 * SECOND / 5);
         acknowledge(Receipt.SAVED);
-        desk.tick("a", 400, SECOND / 2);
-        assertThat(desk.oldestWinMillis()).isEqualTo(200);
+        desk.tick("a", 400, SECOND);
+        assertThat(desk.watermarkMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+        desk.tick("a", 500, 2 * SECOND);
+        assertThat(desk.watermarkMillis()).isEqualTo(200);
 
         desk.receive(new Message.Receipts(0, older.batch(), List.of(Receipt.SAVED)));
-        desk.tick("a", 500, SECOND / 2);
-        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+        desk.tick("a", 600, 2 * SECOND);
+        assertThat(desk.watermarkMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
     }
 
     @Test
@@ -149,10 +149,10 @@ class NoticeDeskTest {
         close();
         Files.createDirectory(dataDir.resolve("notices-0/000000000000000001.spool"));
         open();
-        desk.tick("a", 100, Arrears.DISK_PATIENCE_NANOS - 1);
-        assertThat(desk.oldestWinMillis()).isZero();
+        desk.tick("a", 100, Arrears.DISK_PATIENCE_NANOS / 2);
+        assertThat(desk.watermarkMillis()).isZero();
         desk.tick("a", 200, Arrears.DISK_PATIENCE_NANOS);
-        assertThat(desk.oldestWinMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+        assertThat(desk.watermarkMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
     }
 
     private CompletableFuture<NoticeOutcome> submit(Notice notice) {

@@ -145,7 +145,7 @@ final class ShardBroker {
                 toLedger.send(leader, new Open(shard, openNonce, name, region));
             }
         } else if (treasury.isRenewalDue(nowNanos)) {
-            renew(treasury, leader, nowNanos);
+            toLedger.send(leader, treasury.nextRenewal(nowNanos));
         }
     }
 
@@ -168,10 +168,6 @@ final class ShardBroker {
         return treasury == null ? 0 : treasury.bidderLeases();
     }
 
-    private void renew(Treasury held, String ledger, long nowNanos) {
-        toLedger.send(ledger, held.renew(listings.lastSequence(), held.isClosing(), nowNanos));
-    }
-
     /** About one full page a tick. A hundred at once would hold up every renewal for longer than a permit. */
     private void sendDefinitions() {
         for (long bytes = 0; bytes < Definitions.PAGE_BYTES && !fetchesByBidder.isEmpty(); ) {
@@ -192,7 +188,7 @@ final class ShardBroker {
             if (treasury != null) {
                 treasury.onGrantorChanged();
                 // Ahead of the notices, which may take a while to cross.
-                renew(treasury, ledger, nowNanos);
+                toLedger.send(ledger, treasury.nextRenewal(nowNanos));
             }
             notices.follow(ledger);
         }

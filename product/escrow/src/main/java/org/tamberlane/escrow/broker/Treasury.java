@@ -132,8 +132,8 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
         }
     }
 
-    boolean isClosing() {
-        return closing;
+    Renewal nextRenewal(long nowNanos) {
+        return renew(listings.lastSequence(), closing, watermarks.lowestMillis(millis(nowNanos)), nowNanos);
     }
 
     boolean hasRunOutOfLeaseIds() {
@@ -157,11 +157,6 @@ final class Treasury extends Holder<Pool> implements Grantor<Loan> {
     @Override
     protected void onGranted(Pool pool, long moreNanos, long nowNanos) {
         balance(pool, nowNanos);
-    }
-
-    @Override
-    protected long watermarkMillis(long nowNanos) {
-        return watermarks.lowestMillis(millis(nowNanos));
     }
 
     @Override

@@ -65,9 +65,6 @@ public abstract class Holder<A extends HeldAccount> {
 
     protected abstract void onGranted(A account, long moreNanos, long nowNanos);
 
-    /** See {@link Renewal#watermarkMillis}. */
-    protected abstract long watermarkMillis(long nowNanos);
-
     public final boolean isRenewalDue(long nowNanos) {
         return (reportsLeftOver && lastReply == sequence)
                 || nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
@@ -78,7 +75,7 @@ public abstract class Holder<A extends HeldAccount> {
         largeUnanswered = 0;
     }
 
-    public final Renewal renew(long listingsSeen, boolean closing, long nowNanos) {
+    public final Renewal renew(long listingsSeen, boolean closing, long watermarkMillis, long nowNanos) {
         sequence++;
         askedNanos = nowNanos;
         askedNanosBySequence.put(sequence, nowNanos);
@@ -101,7 +98,7 @@ public abstract class Holder<A extends HeldAccount> {
         reportsLeftOver = changed.size() < reports.size();
         // Closing returns whatever is not reported as used, so it must wait for the last report.
         boolean closes = closing && !reportsLeftOver;
-        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closes, watermarkMillis(nowNanos), changed);
+        return new Renewal(shard, lease, sequence, lastReply, listingsSeen, closes, watermarkMillis, changed);
     }
 
     /**

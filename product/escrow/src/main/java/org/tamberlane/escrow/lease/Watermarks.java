@@ -26,7 +26,8 @@ public final class Watermarks {
         if (renewal.lastReply() > (last == null ? 0 : last.lastReply)) {
             add(new Mark(lease, renewal.lastReply(), renewal.watermarkMillis(), nowMillis, nowMillis));
         } else if (last != null) {
-            add(new Mark(lease, last.lastReply, last.stampMillis, last.refreshedMillis, nowMillis));
+            long lower = Math.min(last.stampMillis, renewal.watermarkMillis());
+            add(new Mark(lease, last.lastReply, lower, last.refreshedMillis, nowMillis));
         }
     }
 

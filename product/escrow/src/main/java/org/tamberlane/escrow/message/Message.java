@@ -22,8 +22,8 @@ public sealed interface Message {
      * @param lastReply the sequence of the newest reply that the holder has applied
      * @param listingsSeen the sequence of the newest listing that the holder has
      * @param closing the holder has stopped for good, so all that it has not reported as used is returned
-     * @param watermarkMillis every win that the holder, or any of its own holders, took before it knew this stamp has
-     *     committed
+     * @param watermarkMillis the stamp under which the holder, or any of its own holders, took the oldest win whose
+     *     commit is overdue
      * @param reports every account that changed since the last acknowledged renewal
      */
     record Renewal(
@@ -36,7 +36,7 @@ public sealed interface Message {
             long watermarkMillis,
             List<Report> reports)
             implements Message {
-        /** The ledger has no wins to wait for. */
+        /** No win is overdue. */
         public static final long NO_WATERMARK = Long.MAX_VALUE;
 
         public Renewal(

@@ -26,9 +26,6 @@ final class Purse extends Holder<Slice> {
     /** The broker is shutting down, or its link has broken. */
     boolean brokerIsLeaving;
 
-    /** The stamp under which the bidder took its oldest uncommitted win. */
-    long oldestWinMillis = Renewal.NO_WATERMARK;
-
     private final IntConsumer onWorthTrying;
     private final Queue<Slice> touchedSlices = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Review> reviews = new ArrayDeque<>();
@@ -59,7 +56,7 @@ final class Purse extends Holder<Slice> {
     }
 
     /** Catches up with the bidding threads, and reports. */
-    Renewal nextRenewal(long listingsSeen, long nowNanos) {
+    Renewal nextRenewal(long listingsSeen, long watermarkMillis, long nowNanos) {
         for (int left = touchedSlices.size(); left > 0; left--) {
             review(touchedSlices.remove(), nowNanos);
         }
@@ -69,7 +66,7 @@ final class Purse extends Holder<Slice> {
             review(slice, nowNanos);
         }
         boolean nothingReserved = closing && accounts().stream().allMatch(slice -> slice.unspentNanos() == 0);
-        return renew(listingsSeen, nothingReserved, nowNanos);
+        return renew(listingsSeen, nothingReserved, watermarkMillis, nowNanos);
     }
 
     /** Stops spending. The lease ends once every reservation has been committed or cancelled. */
@@ -116,11 +113,6 @@ final class Purse extends Holder<Slice> {
             slice.deposit(moreNanos);
             watch(slice, nowNanos);
         }
-    }
-
-    @Override
-    protected long watermarkMillis(long nowNanos) {
-        return Math.min(stampMillis(), oldestWinMillis);
     }
 
     private void review(Slice slice, long nowNanos) {

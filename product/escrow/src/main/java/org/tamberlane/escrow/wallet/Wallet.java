@@ -55,6 +55,7 @@ public final class Wallet {
     private @Nullable Purse next;
     private long openNonce;
     private long newestStampMillis;
+    private long watermarkMillis = Message.Renewal.NO_WATERMARK;
     private boolean closing;
 
     /** @param brokers best first: its own region's, in an order that spreads the bidders, then the others */
@@ -133,11 +134,9 @@ public final class Wallet {
         return newestStampMillis;
     }
 
-    /** Says under which stamp the oldest uncommitted win was taken, so that the ledger waits for it. */
-    public void setOldestWin(long stampMillis) {
-        for (Purse purse : purses) {
-            purse.oldestWinMillis = stampMillis;
-        }
+    /** What renewals say from now on: see {@link Message.Renewal#watermarkMillis}. */
+    public void setWatermark(long stampMillis) {
+        watermarkMillis = stampMillis;
     }
 
     public void tick(long nowNanos) {
@@ -147,7 +146,7 @@ public final class Wallet {
         }
         for (Purse purse : purses) {
             if (purse.isRenewalDue(nowNanos)) {
-                outbox.send(purse.broker, purse.nextRenewal(listings.lastSequence(), nowNanos));
+                outbox.send(purse.broker, purse.nextRenewal(listings.lastSequence(), watermarkMillis, nowNanos));
             }
         }
         purses.removeIf(purse ->
