@@ -78,7 +78,7 @@ final class Bidder implements Service {
         node.readiness().add("notices", this::whyNoNotices);
         addGauges(meters);
         Reporter.startForBidder(node, matches, uplink::sendStatus);
-        warmUp.goOnUntil(this::isLoaded);
+        warmUp.goOnUntil(this::isLoaded, catalog::tidy);
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
                 node.self().listenOn(listener.address().getPort()),
@@ -99,13 +99,13 @@ final class Bidder implements Service {
     }
 
     private Optional<String> whyNoBids() {
-        if (!warmUp.isOver()) {
-            return Optional.of("warming up");
-        }
         if (uplink.shardsWithPermit() == 0) {
             return Optional.of("no permit from the ledger");
         }
-        return isLoaded() ? Optional.empty() : Optional.of("loading campaigns");
+        if (!isLoaded()) {
+            return Optional.of("loading campaigns");
+        }
+        return warmUp.isOver() ? Optional.empty() : Optional.of("warming up");
     }
 
     /** Once loaded, it stays so through edits, and through the outage of some shards. */

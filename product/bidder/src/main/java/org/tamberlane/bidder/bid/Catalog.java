@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +52,12 @@ public final class Catalog {
 
             @Override
             public void worthTrying(int campaign) {
-                markFunded(slot(shard, campaign));
+                funded.markWorthTrying(slot(shard, campaign));
+            }
+
+            @Override
+            public void funded(int campaign) {
+                funded.markFunded(slot(shard, campaign));
             }
         };
     }
@@ -67,21 +71,15 @@ public final class Catalog {
         return !indexing;
     }
 
-    long[] fundedSlots() {
-        return funded.words();
+    /** Makes look-ups quicker. It also happens by itself once edits have ended. */
+    public void tidy() {
+        synchronized (building) {
+            index = index.tidied();
+        }
     }
 
-    void markFunded(int slot) {
-        funded.mark(slot);
-    }
-
-    void unmarkUnless(int slot, BooleanSupplier isFunded) {
-        funded.unmarkUnless(slot, isFunded);
-    }
-
-    /** For a campaign whose wallet has heard of a newer revision. Until that is indexed, it could only be refused. */
-    void unmarkUntilReindexed(Listed campaign) {
-        funded.unmarkUntilReindexed(campaign);
+    FundedSlots funded() {
+        return funded;
     }
 
     private void define(int shard, List<Definition> definitions) {
@@ -110,10 +108,8 @@ public final class Catalog {
     }
 
     private void tidyIfLatest(long run) {
-        synchronized (building) {
-            if (!indexing && finishedRuns.get() == run) {
-                index = index.tidied();
-            }
+        if (!indexing && finishedRuns.get() == run) {
+            tidy();
         }
     }
 

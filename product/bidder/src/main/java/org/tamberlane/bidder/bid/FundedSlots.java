@@ -2,11 +2,15 @@ package org.tamberlane.bidder.bid;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.tamberlane.escrow.wallet.Prospect;
 
-/** The hint of which campaigns are worth asking for money, as a bitmap over the index's slots. Any thread may use it. */
+/** The hints of which campaigns to ask for money, as bitmaps over the index's slots. Any thread may use it. */
 final class FundedSlots {
-    private volatile long[] words = {};
+    private final SlotBitmap funded = new SlotBitmap();
+
+    /** The funded ones, and those that count the requests that they can't pay for. */
+    private final SlotBitmap worthTrying = new SlotBitmap();
 
     /** Passed over only because the index is behind an edit of theirs. */
     private final BitSet awaitingIndex = new BitSet();
@@ -14,28 +18,36 @@ final class FundedSlots {
     private long[] indexedRevisions = {};
 
     /** To be read without synchronisation. */
-    long[] words() {
-        return words;
+    long[] words(boolean countingMisses) {
+        return (countingMisses ? worthTrying : funded).words();
     }
 
-    synchronized void mark(int slot) {
-        int word = slot / Long.SIZE;
-        long[] marked = word < words.length ? words : Arrays.copyOf(words, 2 * word + 1);
-        // A needless write would take the line from every bidding thread's cache.
-        if ((marked[word] & 1L << slot) == 0) {
-            marked[word] |= 1L << slot;
-            words = marked;
+    synchronized void markWorthTrying(int slot) {
+        worthTrying.add(slot);
+    }
+
+    synchronized void markFunded(int slot) {
+        funded.add(slot);
+        worthTrying.add(slot);
+    }
+
+    /** After a refusal. What it unmarks is checked under the lock, so that money arriving meanwhile is not overlooked. */
+    void recheck(int slot, Supplier<Prospect> latest) {
+        if (funded.has(slot) || latest.get() == Prospect.NONE) {
+            synchronized (this) {
+                switch (latest.get()) {
+                    case FUNDED -> {}
+                    case COUNTING_MISSES -> funded.remove(slot);
+                    case NONE -> unmark(slot);
+                }
+            }
         }
     }
 
-    /** The check runs under the lock, so that money arriving meanwhile is not overlooked. */
-    synchronized void unmarkUnless(int slot, BooleanSupplier isFunded) {
-        if (!isFunded.getAsBoolean()) {
-            unmark(slot);
-        }
-    }
-
-    /** Does nothing if a newer revision has been indexed meanwhile. */
+    /**
+     * For a campaign whose wallet has heard of a newer revision. Until that is indexed, it could only be refused. Does
+     * nothing if it has been indexed meanwhile.
+     */
     synchronized void unmarkUntilReindexed(Listed campaign) {
         if (campaign.slot() < indexedRevisions.length && indexedRevisions[campaign.slot()] == campaign.revision()) {
             awaitingIndex.set(campaign.slot());
@@ -51,14 +63,12 @@ final class FundedSlots {
         indexedRevisions[slot] = revision;
         if (awaitingIndex.get(slot)) {
             awaitingIndex.clear(slot);
-            mark(slot);
+            markFunded(slot);
         }
     }
 
     private void unmark(int slot) {
-        long[] marked = words;
-        if (slot / Long.SIZE < marked.length) {
-            marked[slot / Long.SIZE] &= ~(1L << slot);
-        }
+        funded.remove(slot);
+        worthTrying.remove(slot);
     }
 }

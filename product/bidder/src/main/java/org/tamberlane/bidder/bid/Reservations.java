@@ -32,6 +32,8 @@ final class Reservations implements Buyer<Listed> {
             @Nullable Held earlier) {}
 
     private final BidderParts parts;
+    private final FundedSlots funded;
+    private final MissAllowance misses = new MissAllowance(System.nanoTime());
     private final int thread;
     private final @Nullable Permit[] permitByShard;
     private final long[] nextNumberByShard;
@@ -40,11 +42,13 @@ final class Reservations implements Buyer<Listed> {
     private org.tamberlane.escrow.message.@Nullable Bid latest;
     private @Nullable Exchange exchange;
     private @Nullable NoticeUrls urls;
+    private long nowNanos;
     private long wallMillis;
     private long sendByNanos;
 
     Reservations(BidderParts parts, int thread) {
         this.parts = parts;
+        funded = parts.catalog().funded();
         this.thread = thread;
         permitByShard = new Permit[parts.wallets().size()];
         nextNumberByShard = new long[permitByShard.length];
@@ -53,6 +57,7 @@ final class Reservations implements Buyer<Listed> {
     Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos, long wallMillis) {
         this.exchange = exchange;
         this.urls = urls;
+        this.nowNanos = nowNanos;
         this.wallMillis = wallMillis;
         sendByNanos = deadlineNanos;
         boolean anyUsable = false;
@@ -91,14 +96,14 @@ final class Reservations implements Buyer<Listed> {
                 each.slice().commit(each.nanos());
             } else {
                 each.slice().cancel(each.nanos());
-                parts.catalog().markFunded(each.slot());
+                funded.markFunded(each.slot());
             }
         }
     }
 
     @Override
     public long[] fundedSlots() {
-        return parts.catalog().fundedSlots();
+        return funded.words(misses.isLeft(nowNanos));
     }
 
     @Override
@@ -111,11 +116,11 @@ final class Reservations implements Buyer<Listed> {
         Slice slice = permit.reserve(campaign.number(), campaign.revision(), bid.costNanos());
         if (slice == null) {
             if (permit.isSuperseded(campaign.number(), campaign.revision())) {
-                parts.catalog().unmarkUntilReindexed(campaign);
-            } else if (!permit.isWorthTrying(campaign.number())) {
+                funded.unmarkUntilReindexed(campaign);
+            } else {
+                misses.spend(nowNanos);
                 Wallet wallet = parts.wallets().get(campaign.shard());
-                parts.catalog()
-                        .unmarkUnless(campaign.slot(), () -> wallet.permit().isWorthTrying(campaign.number()));
+                funded.recheck(campaign.slot(), () -> wallet.permit().prospect(campaign.number()));
             }
             return false;
         }

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.notice.NoticeDesk;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -28,11 +29,16 @@ import org.tamberlane.node.link.LinkListener;
 public final class Uplink implements AutoCloseable {
     private static final long TICK_MILLIS = 10;
 
+    /** Links open in any order. Taking the first broker, and then moving to the best, would fill two leases. */
+    private static final long BEST_BROKER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private final ScheduledExecutorService control;
     private final Map<String, Dialer> dialersByBroker = new ConcurrentHashMap<>();
     private final List<Wallet> wallets;
     private final List<NoticeDesk> desks;
     private final ScheduledFuture<?> ticks;
+    private final long startedNanos = System.nanoTime();
+    private boolean searching;
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
@@ -111,15 +117,15 @@ public final class Uplink implements AutoCloseable {
 
     /** To the broker that holds the first shard's lease, if it is connected. Call it on the links' thread. */
     public void sendStatus(byte[] frame) {
-        Dialer dialer = dialersByBroker.get(wallets.getFirst().broker());
-        if (dialer != null && dialer.isConnected()) {
+        Dialer dialer = connected(wallets.getFirst().broker());
+        if (dialer != null) {
             dialer.send(frame);
         }
     }
 
     private void send(String broker, Message message) {
-        Dialer dialer = dialersByBroker.get(broker);
-        if (dialer != null && dialer.isConnected()) {
+        Dialer dialer = connected(broker);
+        if (dialer != null) {
             dialer.send(Wire.encode(message));
         }
     }
@@ -131,13 +137,27 @@ public final class Uplink implements AutoCloseable {
                 NoticeDesk desk = desks.get(shard);
                 desk.tick(wallet.broker(), wallet.newestStampMillis(), System.nanoTime());
                 wallet.setWatermark(desk.watermarkMillis());
-                wallet.tick(System.nanoTime());
+                if (mayLookForBrokers(wallet)) {
+                    wallet.tick(System.nanoTime());
+                }
             }
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);
         } catch (RuntimeException | Error e) {
             Node.crash(e);
         }
+    }
+
+    private boolean mayLookForBrokers(Wallet wallet) {
+        searching = searching
+                || connected(wallet.broker()) != null
+                || System.nanoTime() - startedNanos >= BEST_BROKER_WAIT_NANOS;
+        return searching;
+    }
+
+    private @Nullable Dialer connected(String broker) {
+        Dialer dialer = dialersByBroker.get(broker);
+        return dialer != null && dialer.isConnected() ? dialer : null;
     }
 
     private final class FromBroker implements LinkListener {

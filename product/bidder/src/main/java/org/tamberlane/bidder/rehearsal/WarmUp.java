@@ -3,6 +3,7 @@ package org.tamberlane.bidder.rehearsal;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,15 +16,26 @@ public final class WarmUp {
     /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
     private static final Duration AGE_LIMIT = Duration.ofMillis(4_400);
 
+    private static final Duration LOADED_POLL = Duration.ofMillis(20);
+
     private volatile BooleanSupplier loaded = () -> false;
+    private volatile Runnable tidy = () -> {};
     private volatile boolean over;
 
     public void start(boolean kernelGuard) {
-        Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearse(kernelGuard));
+        Thread.ofPlatform().daemon().name("rehearsal").start(() -> {
+            try {
+                rehearse(kernelGuard);
+                cleanUp();
+            } finally {
+                over = true;
+            }
+        });
     }
 
-    /** Lets it stop early, once {@code loaded} is true and the process is no longer young. */
-    public void goOnUntil(BooleanSupplier loaded) {
+    /** Lets it stop early, once {@code loaded} is true and the process is no longer young. It then runs {@code tidy}. */
+    public void goOnUntil(BooleanSupplier loaded, Runnable tidy) {
+        this.tidy = tidy;
         this.loaded = loaded;
     }
 
@@ -40,8 +52,15 @@ public final class WarmUp {
             LOG.info("Warmed up on {} made-up bids and {} notices", result.bids(), result.receipts());
         } catch (IOException e) {
             LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
-        } finally {
-            over = true;
         }
+    }
+
+    /** Loading and rehearsing leave much garbage, whose collection would otherwise pause the first seconds of traffic. */
+    private void cleanUp() {
+        while (!loaded.getAsBoolean()) {
+            LockSupport.parkNanos(LOADED_POLL.toNanos());
+        }
+        tidy.run();
+        System.gc();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.wallet.Prospect;
 
 class FundedSlotsTest {
     private static final int SLOT = 200;
@@ -14,7 +15,7 @@ class FundedSlotsTest {
     @Test
     void anEditedCampaignIsPassedOverUntilItIsIndexedAgain() {
         funded.indexed(SLOT, 1);
-        funded.mark(SLOT);
+        funded.markFunded(SLOT);
         funded.unmarkUntilReindexed(FIRST_REVISION);
         assertThat(marked()).isEmpty();
         funded.indexed(SLOT, 2);
@@ -24,7 +25,7 @@ class FundedSlotsTest {
     @Test
     void aThreadWithAnOlderIndexCannotHideTheNewerRevision() {
         funded.indexed(SLOT, 1);
-        funded.mark(SLOT);
+        funded.markFunded(SLOT);
         funded.indexed(SLOT, 2);
         funded.unmarkUntilReindexed(FIRST_REVISION);
         assertThat(marked()).containsExactly(SLOT);
@@ -33,15 +34,38 @@ class FundedSlotsTest {
     @Test
     void indexingDoesNotMarkACampaignWithoutMoney() {
         funded.indexed(SLOT, 1);
-        funded.mark(SLOT);
-        funded.unmarkUnless(SLOT, () -> true);
+        funded.markFunded(SLOT);
+        funded.recheck(SLOT, () -> Prospect.FUNDED);
         assertThat(marked()).containsExactly(SLOT);
-        funded.unmarkUnless(SLOT, () -> false);
+        funded.recheck(SLOT, () -> Prospect.NONE);
         funded.indexed(SLOT, 2);
         assertThat(marked()).isEmpty();
     }
 
+    @Test
+    void aCampaignWithoutMoneyIsOfferedOnlyWhileMissesAreCounted() {
+        funded.markWorthTrying(SLOT);
+        assertThat(marked(false)).isEmpty();
+        assertThat(marked(true)).containsExactly(SLOT);
+
+        funded.markFunded(SLOT);
+        assertThat(marked()).containsExactly(SLOT);
+
+        funded.recheck(SLOT, () -> Prospect.COUNTING_MISSES);
+        assertThat(marked(false)).isEmpty();
+        assertThat(marked(true)).containsExactly(SLOT);
+
+        funded.recheck(SLOT, () -> Prospect.NONE);
+        assertThat(marked()).isEmpty();
+    }
+
+    /** For when both bitmaps must agree. */
     private int[] marked() {
-        return BitSet.valueOf(funded.words()).stream().toArray();
+        assertThat(marked(true)).isEqualTo(marked(false));
+        return marked(false);
+    }
+
+    private int[] marked(boolean countingMisses) {
+        return BitSet.valueOf(funded.words(countingMisses)).stream().toArray();
     }
 }

@@ -59,7 +59,7 @@ final class Appetite {
     /** Called before the grant is deposited. */
     void onGrant(Slice slice, long nowNanos) {
         unpaid = false;
-        if (matched && !slice.isWorthTrying()) {
+        if (matched && slice.prospect() == Prospect.NONE) {
             // It has been blind to matches since it ran dry.
             quietSinceNanos = nowNanos;
         }

@@ -46,8 +46,12 @@ public final class Permit {
      * until the wallet's listener names it again.
      */
     public boolean isWorthTrying(int campaign) {
+        return prospect(campaign) != Prospect.NONE;
+    }
+
+    public Prospect prospect(int campaign) {
         Slice slice = slice(campaign);
-        return slice != null && slice.isWorthTrying();
+        return slice == null ? Prospect.NONE : slice.prospect();
     }
 
     /** Whether the campaign has a newer definition than this one, which the wallet's listener has or will be given. */

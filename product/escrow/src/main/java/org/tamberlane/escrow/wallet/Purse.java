@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Holder;
@@ -26,17 +25,17 @@ final class Purse extends Holder<Slice> {
     /** The broker is shutting down, or its link has broken. */
     boolean brokerIsLeaving;
 
-    private final IntConsumer onWorthTrying;
+    private final Wallet.Listener listener;
     private final Queue<Slice> touchedSlices = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Review> reviews = new ArrayDeque<>();
     private AtomicReferenceArray<@Nullable Slice> sliceByCampaign = new AtomicReferenceArray<>(0);
     private @Nullable Slice lastRecalled;
     private boolean closing;
 
-    Purse(int shard, long lease, String broker, IntConsumer onWorthTrying, long nowNanos) {
+    Purse(int shard, long lease, String broker, Wallet.Listener listener, long nowNanos) {
         super(shard, lease, MOST_REPORTS, nowNanos);
         this.broker = broker;
-        this.onWorthTrying = onWorthTrying;
+        this.listener = listener;
         this.openedNanos = nowNanos;
     }
 
@@ -146,8 +145,10 @@ final class Purse extends Holder<Slice> {
     }
 
     private void announceIfWorthTrying(Slice slice) {
-        if (!slice.isRecalled() && slice.isWorthTrying()) {
-            onWorthTrying.accept(slice.campaign);
+        switch (slice.isRecalled() ? Prospect.NONE : slice.prospect()) {
+            case FUNDED -> listener.funded(slice.campaign);
+            case COUNTING_MISSES -> listener.worthTrying(slice.campaign);
+            case NONE -> {}
         }
     }
 

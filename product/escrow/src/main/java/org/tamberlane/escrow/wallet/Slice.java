@@ -77,9 +77,11 @@ public final class Slice extends HeldAccount {
         return false;
     }
 
-    /** Whether it has money, or wants to hear of the requests that it can't pay for. */
-    boolean isWorthTrying() {
-        return availableNanos >= listing().bidNanos() || isCountingMisses();
+    Prospect prospect() {
+        if (availableNanos >= listing().bidNanos()) {
+            return Prospect.FUNDED;
+        }
+        return isCountingMisses() ? Prospect.COUNTING_MISSES : Prospect.NONE;
     }
 
     boolean isCountingMisses() {

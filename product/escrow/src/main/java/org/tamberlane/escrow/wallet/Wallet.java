@@ -32,6 +32,11 @@ public final class Wallet {
 
         /** A campaign is worth trying under the latest permit. It may have been so before. */
         void worthTrying(int campaign);
+
+        /** The same, for one that has money and does not only count its misses. */
+        default void funded(int campaign) {
+            worthTrying(campaign);
+        }
     }
 
     private static final long SILENCE_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
@@ -166,7 +171,7 @@ public final class Wallet {
 
     private void open(String broker, long lease, long nowNanos) {
         openNonce = random.nextLong();
-        var purse = new Purse(shard, lease, broker, listener::worthTrying, nowNanos);
+        var purse = new Purse(shard, lease, broker, listener, nowNanos);
         listings.all().forEach(listing -> purse.list(listing, nowNanos));
         if (current != null) {
             purse.inherit(current, nowNanos);
