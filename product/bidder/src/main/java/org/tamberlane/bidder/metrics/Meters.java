@@ -2,6 +2,7 @@ package org.tamberlane.bidder.metrics;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
@@ -13,19 +14,26 @@ import org.tamberlane.bidder.settings.Settings;
 
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */
 public final class Meters {
-    static final String PREFIX = "tamberlane_bidder_";
+    private static final String PREFIX = "tamberlane_bidder_";
 
-    private final RequestTotals requests;
+    final Counter requests;
+    final Counter bids;
+    final Counter noBids;
+    final Histogram latency;
     private final Counter notices;
     private final PrometheusRegistry registry;
 
     public Meters(PrometheusRegistry registry) {
         this.registry = registry;
-        requests = new RequestTotals(registry);
-        notices = Counter.builder()
-                .name(PREFIX + "notices_total")
-                .help("Win and loss notices, by their answer.")
-                .labelNames("kind", "outcome")
+        requests = counter("requests_total", "Bid requests, by their answer.", "exchange", "outcome");
+        bids = counter("bids_total", "Bids sent. A response can hold several.", "exchange");
+        noBids = counter("no_bids_total", "Requests answered with no bid.", "exchange", "reason");
+        notices = counter("notices_total", "Win and loss notices, by their answer.", "kind", "outcome");
+        latency = Histogram.builder()
+                .name(PREFIX + "request_seconds")
+                .help("From the earliest that a bid request can have reached the machine to its answer.")
+                .classicOnly()
+                .classicUpperBounds(0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.05, 0.08, 0.15, 1)
                 .withoutExemplars()
                 .register(registry);
         for (String kind : List.of(NoticeUrls.WIN, NoticeUrls.LOSS)) {
@@ -35,9 +43,8 @@ public final class Meters {
         }
     }
 
-    /** For one thread to use. */
     public ExchangeMeters forExchange(String name) {
-        return requests.addThread(name);
+        return new ExchangeMeters(this, name);
     }
 
     public void countNotice(String kind, NoticeOutcome outcome) {
@@ -68,5 +75,14 @@ public final class Meters {
 
     static String label(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private Counter counter(String name, String help, String... labels) {
+        return Counter.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames(labels)
+                .withoutExemplars()
+                .register(registry);
     }
 }

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
@@ -28,12 +27,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     /** Netty can't watch a socket again after {@code NONE}. This reports a hang-up once, and nothing else. */
     private static final EpollIoOps NOTHING = EpollIoOps.EPOLLET;
 
-    /** One read usually empties the socket, and this spares the next poll a second look at it. */
-    private static final EpollIoOps ARRIVALS =
-            EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLRDHUP).with(EpollIoOps.EPOLLET);
-
-    private static final EpollIoOps HANG_UPS = EpollIoOps.EPOLLRDHUP.with(EpollIoOps.EPOLLERR);
-
     private enum Then {
         GO_ON,
         END_OUTPUT,
@@ -50,11 +43,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     private EpollIoOps watched = EpollIoOps.NONE;
     private boolean reading = true;
     private boolean inputEnded;
-
-    /** More may follow the last read, or the end of the input, with no new arrival to announce it. */
-    private boolean mayHaveMore;
-
-    private boolean hungUp;
     private long lastReadArrivalNanos;
 
     /** The one answer that awaits a flush, in the usual case. Any more go to {@link #unsent}. */
@@ -91,7 +79,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-        hungUp |= ((EpollIoEvent) event).ops().contains(HANG_UPS);
         if (unsent != null) {
             flush();
         }
@@ -112,10 +99,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
             }
             if (length >= 0) {
                 input.writerIndex(at + length);
-                if (mayHaveMore != (hungUp || length >= BACKED_UP_BYTES)) {
-                    mayHaveMore = !mayHaveMore;
-                    watch();
-                }
             } else {
                 inputEnded = true;
                 watch();
@@ -309,8 +292,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
         EpollIoOps wanted = reading && !inputEnded ? EpollIoOps.EPOLLIN : EpollIoOps.NONE;
         if (unsent != null) {
             wanted = wanted.with(EpollIoOps.EPOLLOUT);
-        } else if (wanted.equals(EpollIoOps.EPOLLIN) && !mayHaveMore) {
-            wanted = ARRIVALS;
         }
         if (!wanted.equals(watched)) {
             watched = wanted;
