@@ -1,5 +1,6 @@
 package org.tamberlane.system.overload;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.system.overload.SmallFleet.BIDDER;
@@ -71,7 +72,7 @@ class WinsInArrearsTest {
     @ValueSource(strings = {"a", LEDGER})
     void aWinThatIsTurnedAwayForMinutesIsCharged(String overloaded) throws Exception {
         spoolTheWin(NOTICES.and(hop -> hop.to().equals(overloaded)));
-        fleet.run(ofSeconds(300));
+        fleet.run(ofMinutes(5));
         assertThat(fleet.books.state().closingDelayMillis()).isGreaterThan(280_000);
         assertItIsChargedOnceNoticesPass(_ -> false);
     }

@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.notice;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.escrow.message.Message.Renewal;
 
@@ -9,32 +10,23 @@ import org.tamberlane.escrow.message.Message.Renewal;
  * oldest is overdue, the ledger keeps open every period that it may belong to. The control thread owns it.
  */
 final class Arrears {
-    /** Wins that this bidder's own disk keeps from the ledger for so long no longer hold up everyone's money. */
+    /** Wins that can't be read back from the disk for so long no longer hold up everyone's money. */
     static final long DISK_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A healthy commit takes less. The rest of a period's grace, more than a lease, is for the ledger to hear of it. */
     static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final class Batch {
-        final long stampMillis;
-        final long takenNanos;
-        volatile boolean committed;
-
-        Batch(long stampMillis, long takenNanos) {
-            this.stampMillis = stampMillis;
-            this.takenNanos = takenNanos;
-        }
-    }
+    private record Batch(long stampMillis, long takenNanos, CompletableFuture<Void> committed) {}
 
     private final ArrayDeque<Batch> oldestFirst = new ArrayDeque<>();
     private long watermarkMillis = Renewal.NO_WATERMARK;
     private long forwardingNanos = Long.MIN_VALUE;
 
-    /** Counts a batch until the result is run, on any thread. */
-    Runnable add(long stampMillis, long nowNanos) {
-        var batch = new Batch(stampMillis, nowNanos);
+    /** Counts a batch until any thread completes the result. */
+    CompletableFuture<Void> add(long stampMillis, long nowNanos) {
+        var batch = new Batch(stampMillis, nowNanos, new CompletableFuture<>());
         oldestFirst.add(batch);
-        return () -> batch.committed = true;
+        return batch.committed;
     }
 
     /** {@code forwarding}: wins that once timed out are on their way again, so the wait is the ledger's. */
@@ -44,7 +36,7 @@ final class Arrears {
         }
         Batch oldest;
         while ((oldest = oldestFirst.peek()) != null
-                && (oldest.committed
+                && (oldest.committed.isDone()
                         || nowNanos - Math.max(oldest.takenNanos, forwardingNanos) >= DISK_PATIENCE_NANOS)) {
             oldestFirst.remove();
         }

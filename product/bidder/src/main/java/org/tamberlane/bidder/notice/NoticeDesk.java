@@ -41,7 +41,10 @@ public final class NoticeDesk implements AutoCloseable {
     }
 
     private record Attempt(
-            List<Entry> entries, Runnable onCommitted, CompletableFuture<List<Receipt>> receipts, long startNanos) {}
+            List<Entry> entries,
+            CompletableFuture<Void> committed,
+            CompletableFuture<List<Receipt>> receipts,
+            long startNanos) {}
 
     private final Executor control;
     private final Courier courier;
@@ -61,7 +64,7 @@ public final class NoticeDesk implements AutoCloseable {
         courier = new Courier(shard, outbox, new SecureRandom().nextLong(1L << 48));
         var files = new Spool(shard, dataDir);
         // What an earlier process left may be of any age.
-        files.emptied().thenRun(arrears.add(0, nowNanos - Arrears.OVERDUE_NANOS));
+        files.emptied().thenAccept(arrears.add(0, nowNanos - Arrears.OVERDUE_NANOS)::complete);
         spool = new SpoolKeeper(files, this::commitEventually);
     }
 
@@ -80,13 +83,13 @@ public final class NoticeDesk implements AutoCloseable {
     public void tick(String broker, long stampMillis, long nowNanos) {
         newWins.takeDue(nowNanos, isOverloaded())
                 .forEach(batch -> start(batch, arrears.add(stampMillis, nowNanos), nowNanos));
-        newLosses.takeDue(nowNanos, false).forEach(batch -> start(batch, () -> {}, nowNanos));
+        newLosses.takeDue(nowNanos, false).forEach(batch -> start(batch, new CompletableFuture<>(), nowNanos));
         Attempt oldest;
         while ((oldest = attempts.peek()) != null
                 && (oldest.receipts().isDone() || nowNanos - oldest.startNanos() >= PATIENCE_NANOS)) {
             attempts.remove();
             if (oldest.receipts().cancel(false)) {
-                giveUp(oldest.entries(), oldest.onCommitted());
+                giveUp(oldest.entries(), oldest.committed());
             }
         }
         courier.tick(broker, nowNanos);
@@ -114,27 +117,27 @@ public final class NoticeDesk implements AutoCloseable {
         return spool.bytes();
     }
 
-    private void start(List<Entry> batch, Runnable onCommitted, long nowNanos) {
+    private void start(List<Entry> batch, CompletableFuture<Void> committed, long nowNanos) {
         if (isOverloaded()) {
-            giveUp(batch, onCommitted);
+            giveUp(batch, committed);
             return;
         }
         CompletableFuture<List<Receipt>> receipts =
                 courier.carry(batch.stream().map(Entry::notice).toList());
-        attempts.add(new Attempt(batch, onCommitted, receipts, nowNanos));
+        attempts.add(new Attempt(batch, committed, receipts, nowNanos));
         receipts.thenAccept(given -> {
             for (int i = 0; i < batch.size(); i++) {
                 batch.get(i).sender().accept(given.get(i) == Receipt.SAVED ? NoticeOutcome.SAVED : NoticeOutcome.GONE);
             }
             inMemory.addAndGet(-batch.size());
-            onCommitted.run();
+            committed.complete(null);
         });
     }
 
-    private void giveUp(List<Entry> batch, Runnable onCommitted) {
+    private void giveUp(List<Entry> batch, CompletableFuture<Void> committed) {
         List<Notice> wins =
                 batch.stream().filter(Entry::isWin).map(Entry::notice).toList();
-        (wins.isEmpty() ? CompletableFuture.completedFuture(true) : spool.save(wins, onCommitted)).thenAccept(saved -> {
+        (wins.isEmpty() ? CompletableFuture.completedFuture(true) : spool.save(wins, committed)).thenAccept(saved -> {
             for (Entry entry : batch) {
                 entry.sender().accept(saved && entry.isWin() ? NoticeOutcome.SPOOLED : NoticeOutcome.UNSAVED);
             }
@@ -142,7 +145,7 @@ public final class NoticeDesk implements AutoCloseable {
             if (!saved) {
                 commitEventually(wins)
                         .thenRun(() -> inMemory.addAndGet(-wins.size()))
-                        .thenRun(onCommitted);
+                        .thenRun(() -> committed.complete(null));
             }
         });
     }

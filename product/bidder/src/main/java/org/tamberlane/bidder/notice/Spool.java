@@ -114,14 +114,18 @@ final class Spool implements AutoCloseable {
     }
 
     /** Call once the oldest segment's notices have committed. A damaged segment is set aside, not deleted. */
-    synchronized void remove(Segment segment) throws IOException {
+    synchronized void remove(Segment segment) {
         long size = segment.file().toFile().length();
-        if (segment.damaged()) {
-            Path aside = Path.of(segment.file() + ".damaged");
-            Files.move(segment.file(), aside);
-            LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
-        } else {
-            Files.deleteIfExists(segment.file());
+        try {
+            if (segment.damaged()) {
+                Path aside = Path.of(segment.file() + ".damaged");
+                Files.move(segment.file(), aside);
+                LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
+            } else {
+                Files.deleteIfExists(segment.file());
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot remove {}, whose wins have been forwarded: {}", segment.file(), e.toString());
         }
         segments.remove().removed.complete(null);
         bytes = segments.isEmpty() ? 0 : bytes - size;

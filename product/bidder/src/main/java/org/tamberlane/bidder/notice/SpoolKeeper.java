@@ -9,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,11 +17,14 @@ import org.tamberlane.escrow.message.Notice;
 
 /** A spool's two threads: one saves batches, many to an fsync, and one forwards them until they commit. */
 final class SpoolKeeper implements AutoCloseable {
-    private record Write(List<Notice> wins, Runnable onCommitted, CompletableFuture<Boolean> saved) {}
+    private record Write(List<Notice> wins, CompletableFuture<Void> committed, CompletableFuture<Boolean> saved) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(SpoolKeeper.class);
     private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
     private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
+
+    /** With the desk's own patience, less than {@link Arrears#DISK_PATIENCE_NANOS}. */
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
 
     private final Spool spool;
     private final Function<List<Notice>, CompletableFuture<?>> commit;
@@ -37,11 +41,15 @@ final class SpoolKeeper implements AutoCloseable {
                 Thread.ofPlatform().daemon().name("spool-forward").start(this::keepForwarding));
     }
 
-    /** Completes with whether the wins reached the disk. If so, {@code onCommitted} runs once they are forwarded. */
-    CompletableFuture<Boolean> save(List<Notice> wins, Runnable onCommitted) {
-        var write = new Write(wins, onCommitted, new CompletableFuture<>());
+    /**
+     * Completes with whether the wins reached the disk in time. If they ever do, {@code committed} is completed once they
+     * have been forwarded. A caller that gets them committed first completes it, and they are then not written.
+     */
+    CompletableFuture<Boolean> save(List<Notice> wins, CompletableFuture<Void> committed) {
+        var write = new Write(wins, committed, new CompletableFuture<>());
         writes.add(write);
-        return write.saved();
+        var _ = committed.thenRun(() -> writes.removeIf(waiting -> waiting.committed.isDone()));
+        return write.saved().completeOnTimeout(false, WRITE_PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     long bytes() {
@@ -64,9 +72,10 @@ final class SpoolKeeper implements AutoCloseable {
     private boolean append(List<Write> group) {
         try {
             spool.append(group.stream().map(Write::wins).toList());
-            // Only the callbacks are kept, not the wins.
             CompletableFuture<Void> forwarded = spool.emptied();
-            group.stream().map(Write::onCommitted).forEach(forwarded::thenRun);
+            for (Write write : group) {
+                var _ = forwarded.thenAccept(write.committed::complete);
+            }
             failing = false;
         } catch (IOException e) {
             if (!failing) {

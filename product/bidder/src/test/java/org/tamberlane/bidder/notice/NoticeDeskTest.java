@@ -155,6 +155,28 @@ class NoticeDeskTest {
         assertThat(desk.watermarkMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
     }
 
+    @Test
+    void aSegmentThatCannotBeRemovedIsDoneWithOnceItHasCommitted() throws Exception {
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        desk.tick("a", 100, 0);
+        desk.tick("a", 200, NoticeDesk.PATIENCE_NANOS);
+        assertThat(won.get()).isEqualTo(NoticeOutcome.SPOOLED);
+        controlTasks.take().run();
+        desk.tick("a", 300, 60 * SECOND);
+        assertThat(desk.watermarkMillis()).isEqualTo(100);
+
+        // Even root can't delete a folder that is not empty.
+        Path segment = dataDir.resolve("notices-0/000000000000000001.spool");
+        Files.delete(segment);
+        Files.createDirectories(segment.resolve("obstacle"));
+        acknowledge(Receipt.SAVED);
+        while (desk.spoolBytes() > 0) {
+            Thread.sleep(5);
+        }
+        desk.tick("a", 400, 61 * SECOND);
+        assertThat(desk.watermarkMillis()).isEqualTo(Message.Renewal.NO_WATERMARK);
+    }
+
     private CompletableFuture<NoticeOutcome> submit(Notice notice) {
         var outcome = new CompletableFuture<NoticeOutcome>();
         desk.submit(notice, outcome::complete);

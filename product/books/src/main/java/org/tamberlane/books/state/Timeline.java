@@ -65,8 +65,14 @@ public final class Timeline {
         return firstOpenPeriod;
     }
 
-    /** How much later than usual periods close, while bidders still have wins that may belong to them. */
+    /** For how long the oldest open period has been waiting for a watermark. */
     long closingDelayMillis(Watermarks watermarks) {
+        long dueMillis = (firstOpenPeriod + 1) * PERIOD_MILLIS + settings.winWindowMillis() + GRACE_MILLIS;
+        return Math.clamp(ledgerMillis - dueMillis, 0, lagMillis(watermarks));
+    }
+
+    /** How far behind ledger time periods must close, while bidders still have wins that may belong to them. */
+    private long lagMillis(Watermarks watermarks) {
         return Math.max(
                 0,
                 ledgerMillis - Math.min(ledgerMillis, watermarks.lowestMillis(ledgerMillis)) - WATERMARK_SLACK_MILLIS);
@@ -74,7 +80,7 @@ public final class Timeline {
 
     void advance(long millis, Watermarks watermarks) {
         ledgerMillis += millis;
-        long closingMillis = ledgerMillis - closingDelayMillis(watermarks);
+        long closingMillis = ledgerMillis - lagMillis(watermarks);
         if (closingMillis >= closeFromMillis) {
             firstOpenPeriod =
                     Math.max(firstOpenPeriod, periodOf(closingMillis - settings.winWindowMillis() - GRACE_MILLIS));
