@@ -8,9 +8,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class MissAllowance {
     /** A miss takes one or two microseconds. */
-    static final long NANOS_PER_MISS = TimeUnit.MICROSECONDS.toNanos(50);
+    static final long NANOS_PER_MISS = TimeUnit.MICROSECONDS.toNanos(20);
 
     static final int BURST_MISSES = 200;
+
+    static final long LONGEST_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private long paidUntilNanos;
 
@@ -23,6 +25,6 @@ final class MissAllowance {
     }
 
     void spend(long nowNanos) {
-        paidUntilNanos = nowNanos + Math.max(0, paidUntilNanos - nowNanos) + NANOS_PER_MISS;
+        paidUntilNanos = nowNanos + Math.clamp(paidUntilNanos - nowNanos, 0, LONGEST_DEBT_NANOS) + NANOS_PER_MISS;
     }
 }

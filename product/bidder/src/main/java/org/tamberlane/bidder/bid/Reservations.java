@@ -9,6 +9,7 @@ import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.escrow.wallet.Prospect;
 import org.tamberlane.escrow.wallet.Slice;
 import org.tamberlane.escrow.wallet.Wallet;
 
@@ -118,7 +119,9 @@ final class Reservations implements Buyer<Listed> {
             if (permit.isSuperseded(campaign.number(), campaign.revision())) {
                 funded.unmarkUntilReindexed(campaign);
             } else {
-                misses.spend(nowNanos);
+                if (permit.prospect(campaign.number()) != Prospect.FUNDED) {
+                    misses.spend(nowNanos);
+                }
                 Wallet wallet = parts.wallets().get(campaign.shard());
                 funded.recheck(campaign.slot(), () -> wallet.permit().prospect(campaign.number()));
             }

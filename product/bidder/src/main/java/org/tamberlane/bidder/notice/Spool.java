@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -25,20 +26,31 @@ import org.tamberlane.escrow.wire.Wire;
 
 /**
  * One shard's uncommitted wins, on this bidder's disk, in numbered segment files. One thread appends while another
- * takes segments.
+ * takes segments, and neither waits for the other's disk access.
  *
  * <p>A record is a mark that names the format, a length, a CRC-32C, and a {@code Notices} message. The mark lets a
  * reader find the records that follow a damaged one.
  */
 final class Spool implements AutoCloseable {
     /** A segment's notices, a list for each record. {@code damaged}: it also has bytes that are no record. */
-    record Segment(Path file, List<List<Notice>> batches, boolean damaged) {}
+    record Segment(Path file, long length, List<List<Notice>> batches, boolean damaged) {}
 
-    private record Waiting(Path file, CompletableFuture<Void> removed) {
+    /** A segment's place in the queue. */
+    private static final class Waiting {
+        final Path file;
+        final CompletableFuture<Void> forwarded = new CompletableFuture<>();
+
+        /** How much of the file is to be read. Fixed once it is taken. */
+        long length;
+
+        boolean taken;
+
         Waiting(Path file) {
-            this(file, new CompletableFuture<>());
+            this.file = file;
         }
     }
+
+    private record Open(Waiting segment, FileChannel channel) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final int MARK_VERSION_1 = 0x544E5301;
@@ -48,12 +60,15 @@ final class Spool implements AutoCloseable {
 
     private final int shard;
     private final Path folder;
-    private final ArrayDeque<Waiting> segments = new ArrayDeque<>();
-    private long lastNumber;
-    /** Appends to the last segment. No segment is appended to after a failure, a restart or being read. */
-    private @Nullable FileChannel writer;
+    private final AtomicLong bytes = new AtomicLong();
 
-    private volatile long bytes;
+    /** Also the lock for itself and its elements, which is never held across a disk access. */
+    private final ArrayDeque<Waiting> segments = new ArrayDeque<>();
+
+    private long lastNumber;
+
+    /** No segment is appended to after a failure, a restart or being taken. */
+    private @Nullable Open open;
 
     Spool(int shard, Path dataDir) throws IOException {
         this.shard = shard;
@@ -66,56 +81,60 @@ final class Spool implements AutoCloseable {
                     lastNumber = Long.parseLong(name.substring(0, 18));
                 }
                 if (name.endsWith(SUFFIX)) {
-                    segments.add(new Waiting(file));
+                    publish(new Waiting(file));
                 }
             }
         }
-        bytes = segments.stream().mapToLong(each -> each.file.toFile().length()).sum();
     }
 
     /** Returns once the batches are on disk. */
     synchronized void append(List<List<Notice>> batches) throws IOException {
-        try {
-            FileChannel file = writer == null ? startSegment() : writer;
-            for (List<Notice> batch : batches) {
-                byte[] payload = Wire.encode(new Message.Notices(shard, 0, batch));
-                ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-                record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
-                record.put(payload).flip();
-                while (record.hasRemaining()) {
-                    bytes = bytes + file.write(record);
+        for (boolean published = false; !published; ) {
+            Open target = open == null ? startSegment() : open;
+            boolean written = false;
+            try {
+                write(batches, target.channel);
+                written = true;
+            } finally {
+                published = publish(target.segment);
+                if (!written || !published || target.segment.length >= SEGMENT_BYTES) {
+                    close();
                 }
             }
-            file.force(false);
-            if (file.size() >= SEGMENT_BYTES) {
-                close();
-            }
-        } catch (IOException e) {
-            close();
-            throw e;
         }
     }
 
-    /** The oldest segment, which stays until it is {@link #remove removed}. */
+    /** The oldest segment, which stays until it is {@link #release released}. */
     Optional<Segment> oldest() throws IOException {
         Waiting oldest;
-        synchronized (this) {
+        synchronized (segments) {
             oldest = segments.peek();
-            if (segments.size() == 1) {
-                close();
+            if (oldest == null) {
+                return Optional.empty();
             }
+            oldest.taken = true;
         }
-        return oldest == null ? Optional.empty() : Optional.of(read(oldest.file));
+        return Optional.of(read(oldest.file, oldest.length));
     }
 
-    /** Completes once all that the spool holds now has been removed. */
-    synchronized CompletableFuture<Void> emptied() {
-        return segments.isEmpty() ? CompletableFuture.completedFuture(null) : segments.getLast().removed;
+    /** Completes once all that the spool holds now has been released. */
+    CompletableFuture<Void> emptied() {
+        synchronized (segments) {
+            return segments.isEmpty() ? CompletableFuture.completedFuture(null) : segments.getLast().forwarded;
+        }
     }
 
-    /** Call once the oldest segment's notices have committed. A damaged segment is set aside, not deleted. */
-    synchronized void remove(Segment segment) {
-        long size = segment.file().toFile().length();
+    /** Call once the oldest segment's notices have committed, and then {@link #delete} it. */
+    void release() {
+        Waiting oldest;
+        synchronized (segments) {
+            oldest = segments.remove();
+        }
+        oldest.forwarded.complete(null);
+    }
+
+    /** A damaged segment is only set aside. */
+    void delete(Segment segment) {
         try {
             if (segment.damaged()) {
                 Path aside = Path.of(segment.file() + ".damaged");
@@ -127,34 +146,63 @@ final class Spool implements AutoCloseable {
         } catch (IOException e) {
             LOG.error("Cannot remove {}, whose wins have been forwarded: {}", segment.file(), e.toString());
         }
-        segments.remove().removed.complete(null);
-        bytes = segments.isEmpty() ? 0 : bytes - size;
+        bytes.addAndGet(-segment.length());
     }
 
     long bytes() {
-        return bytes;
+        return bytes.get();
     }
 
     @Override
     public synchronized void close() throws IOException {
-        FileChannel open = writer;
-        writer = null;
-        if (open != null) {
-            open.close();
+        Open closing = open;
+        open = null;
+        if (closing != null) {
+            closing.channel.close();
         }
     }
 
-    private FileChannel startSegment() throws IOException {
+    private Open startSegment() throws IOException {
         Path file = folder.resolve("%018d%s".formatted(++lastNumber, SUFFIX));
-        FileChannel started = FileChannel.open(file, CREATE_NEW, WRITE);
-        writer = started;
-        segments.add(new Waiting(file));
-        sync(folder);
-        return started;
+        open = new Open(new Waiting(file), FileChannel.open(file, CREATE_NEW, WRITE));
+        return open;
     }
 
-    private static Segment read(Path file) throws IOException {
+    private void write(List<List<Notice>> batches, FileChannel file) throws IOException {
+        if (file.position() == 0) {
+            sync(folder);
+        }
+        for (List<Notice> batch : batches) {
+            byte[] payload = Wire.encode(new Message.Notices(shard, 0, batch));
+            ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+            record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
+            record.put(payload).flip();
+            while (record.hasRemaining()) {
+                file.write(record);
+            }
+        }
+        file.force(false);
+    }
+
+    /** Offers all that the file holds now. False if it was taken meanwhile, so that the latest records were left out. */
+    private boolean publish(Waiting segment) {
+        long length = segment.file.toFile().length();
+        synchronized (segments) {
+            if (segment.taken) {
+                return false;
+            }
+            if (!segment.equals(segments.peekLast())) {
+                segments.add(segment);
+            }
+            bytes.addAndGet(length - segment.length);
+            segment.length = length;
+            return true;
+        }
+    }
+
+    private static Segment read(Path file, long length) throws IOException {
         ByteBuffer all = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        all.limit((int) Math.min(all.limit(), length));
         List<List<Notice>> batches = new ArrayList<>();
         boolean damaged = false;
         for (int at = 0; at < all.limit(); ) {
@@ -167,7 +215,7 @@ final class Spool implements AutoCloseable {
                 at++;
             }
         }
-        return new Segment(file, batches, damaged);
+        return new Segment(file, length, batches, damaged);
     }
 
     private static byte @Nullable [] payloadAt(ByteBuffer all, int at) {

@@ -106,7 +106,9 @@ final class SpoolKeeper implements AutoCloseable {
             List<Notice> wins =
                     segment.get().batches().stream().flatMap(List::stream).toList();
             commit.apply(wins).get();
-            spool.remove(segment.get());
+            spool.release();
+            // A stalled disk can often still be read.
+            Thread.startVirtualThread(() -> spool.delete(segment.get()));
             return Duration.ZERO;
         } catch (IOException | ExecutionException e) {
             LOG.error("Cannot forward the notice spool: {}", e.toString());

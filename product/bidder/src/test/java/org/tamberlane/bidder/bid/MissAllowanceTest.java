@@ -25,6 +25,14 @@ class MissAllowanceTest {
         assertThat(spendAll((2 * BURST_MISSES + 1) * NANOS_PER_MISS)).isOne();
     }
 
+    @Test
+    void aHugeOverdraftIsSoonForgiven() {
+        for (int i = 0; i < 1_000_000; i++) {
+            allowance.spend(0);
+        }
+        assertThat(allowance.isLeft(MissAllowance.LONGEST_DEBT_NANOS)).isTrue();
+    }
+
     private int spendAll(long nowNanos) {
         int misses = 0;
         for (; allowance.isLeft(nowNanos); misses++) {

@@ -21,11 +21,13 @@ class SpoolTest {
             spool.append(List.of(List.of(win(1))));
             Spool.Segment first = spool.oldest().orElseThrow();
             spool.append(List.of(List.of(win(2))));
-            spool.remove(first);
+            spool.release();
+            spool.delete(first);
 
             Spool.Segment second = spool.oldest().orElseThrow();
             assertThat(second.batches()).containsExactly(List.of(win(2)));
-            spool.remove(second);
+            spool.release();
+            spool.delete(second);
             assertThat(spool.oldest()).isEmpty();
             assertThat(spool.bytes()).isZero();
         }
@@ -47,7 +49,7 @@ class SpoolTest {
             assertThat(reopen(file, Arrays.copyOf(sound, at)).batches()).containsExactly(List.of(win(1)));
         }
         try (var spool = new Spool(0, dataDir)) {
-            spool.remove(spool.oldest().orElseThrow());
+            spool.delete(spool.oldest().orElseThrow());
             assertThat(Path.of(file + ".damaged")).exists();
         }
     }
