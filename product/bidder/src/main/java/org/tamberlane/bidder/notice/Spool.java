@@ -33,7 +33,11 @@ import org.tamberlane.escrow.wire.Wire;
  */
 final class Spool implements AutoCloseable {
     /** A segment's notices, a list for each record. {@code damaged}: it also has bytes that are no record. */
-    record Segment(Path file, long length, List<List<Notice>> batches, boolean damaged) {}
+    record Segment(Path file, long length, List<List<Notice>> batches, boolean damaged) {
+        Segment withoutBatches() {
+            return new Segment(file, length, List.of(), damaged);
+        }
+    }
 
     /** A segment's place in the queue. */
     private static final class Waiting {
@@ -50,7 +54,17 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    private record Open(Waiting segment, FileChannel channel) {}
+    /** The segment that is being appended to. */
+    private static final class Open {
+        final Waiting segment;
+        final FileChannel channel;
+        long writtenBytes;
+
+        Open(Waiting segment, FileChannel channel) {
+            this.segment = segment;
+            this.channel = channel;
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final int MARK_VERSION_1 = 0x544E5301;
@@ -81,7 +95,7 @@ final class Spool implements AutoCloseable {
                     lastNumber = Long.parseLong(name.substring(0, 18));
                 }
                 if (name.endsWith(SUFFIX)) {
-                    publish(new Waiting(file));
+                    publish(new Waiting(file), Files.size(file));
                 }
             }
         }
@@ -93,11 +107,11 @@ final class Spool implements AutoCloseable {
             Open target = open == null ? startSegment() : open;
             boolean written = false;
             try {
-                write(batches, target.channel);
+                write(batches, target);
                 written = true;
             } finally {
-                published = publish(target.segment);
-                if (!written || !published || target.segment.length >= SEGMENT_BYTES) {
+                published = publish(target.segment, target.writtenBytes);
+                if (!written || !published || target.writtenBytes >= SEGMENT_BYTES) {
                     close();
                 }
             }
@@ -168,8 +182,8 @@ final class Spool implements AutoCloseable {
         return open;
     }
 
-    private void write(List<List<Notice>> batches, FileChannel file) throws IOException {
-        if (file.position() == 0) {
+    private void write(List<List<Notice>> batches, Open target) throws IOException {
+        if (target.writtenBytes == 0) {
             sync(folder);
         }
         for (List<Notice> batch : batches) {
@@ -178,15 +192,14 @@ final class Spool implements AutoCloseable {
             record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
             record.put(payload).flip();
             while (record.hasRemaining()) {
-                file.write(record);
+                target.writtenBytes += target.channel.write(record);
             }
         }
-        file.force(false);
+        target.channel.force(false);
     }
 
-    /** Offers all that the file holds now. False if it was taken meanwhile, so that the latest records were left out. */
-    private boolean publish(Waiting segment) {
-        long length = segment.file.toFile().length();
+    /** Offers this much of the file. False if it was taken meanwhile, so that the latest records were left out. */
+    private boolean publish(Waiting segment, long length) {
         synchronized (segments) {
             if (segment.taken) {
                 return false;
@@ -201,7 +214,8 @@ final class Spool implements AutoCloseable {
     }
 
     private static Segment read(Path file, long length) throws IOException {
-        ByteBuffer all = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        // Not exists(), which is also false when the disk fails.
+        ByteBuffer all = ByteBuffer.wrap(Files.notExists(file) ? new byte[0] : Files.readAllBytes(file));
         all.limit((int) Math.min(all.limit(), length));
         List<List<Notice>> batches = new ArrayList<>();
         boolean damaged = false;

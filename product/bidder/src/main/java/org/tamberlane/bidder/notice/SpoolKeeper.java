@@ -8,14 +8,17 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 
-/** A spool's two threads: one saves batches, many to an fsync, and one forwards them until they commit. */
+/** A spool's threads: one saves batches, many to an fsync, one forwards them until they commit, and one deletes them. */
 final class SpoolKeeper implements AutoCloseable {
     private record Write(List<Notice> wins, CompletableFuture<Void> committed, CompletableFuture<Boolean> saved) {}
 
@@ -30,6 +33,11 @@ final class SpoolKeeper implements AutoCloseable {
     private final Function<List<Notice>, CompletableFuture<?>> commit;
     private final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
     private final List<Thread> threads;
+
+    /** Apart from the forwarding, as a stalled disk can often still be read. */
+    private final ExecutorService deleter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("spool-delete").factory());
+
     private volatile boolean failing;
 
     /** {@code commit}'s result completes once the ledger has the notices, however long that takes. */
@@ -107,10 +115,10 @@ final class SpoolKeeper implements AutoCloseable {
                     segment.get().batches().stream().flatMap(List::stream).toList();
             commit.apply(wins).get();
             spool.release();
-            // A stalled disk can often still be read.
-            Thread.startVirtualThread(() -> spool.delete(segment.get()));
+            Spool.Segment spent = segment.get().withoutBatches();
+            deleter.execute(() -> spool.delete(spent));
             return Duration.ZERO;
-        } catch (IOException | ExecutionException e) {
+        } catch (IOException | ExecutionException | RejectedExecutionException e) {
             LOG.error("Cannot forward the notice spool: {}", e.toString());
             return FAILURE_PAUSE;
         }
@@ -119,6 +127,7 @@ final class SpoolKeeper implements AutoCloseable {
     @Override
     public void close() throws IOException {
         threads.forEach(Thread::interrupt);
+        deleter.shutdown();
         spool.close();
     }
 }

@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.bidder.notice.Samples.win;
 
 import java.io.IOException;
@@ -51,6 +52,23 @@ class SpoolTest {
         try (var spool = new Spool(0, dataDir)) {
             spool.delete(spool.oldest().orElseThrow());
             assertThat(Path.of(file + ".damaged")).exists();
+        }
+    }
+
+    @Test
+    void aSegmentWhoseFileCannotBeLookedAtIsNeitherEmptyNorLost() throws IOException {
+        Path folder = dataDir.resolve("notices-0");
+        Path away = dataDir.resolve("away");
+        try (var spool = new Spool(0, dataDir)) {
+            spool.append(List.of(List.of(win(1))));
+            Files.move(folder, away);
+            Files.createSymbolicLink(folder, folder); // Each look-up fails, as on a failing disk.
+            spool.append(List.of(List.of(win(2))));
+            assertThatThrownBy(spool::oldest).isInstanceOf(IOException.class);
+
+            Files.delete(folder);
+            Files.move(away, folder);
+            assertThat(spool.oldest().orElseThrow().batches()).containsExactly(List.of(win(1)), List.of(win(2)));
         }
     }
 
