@@ -70,6 +70,19 @@ The URL is compared in constant time, as it holds a key. A hash map would have b
 Not done, at about 1% each in the profile: the revision and the price kept in the slice and not in its listing, metrics for each thread,
 and signing without garbage (about 450 bytes a request), which would need a second encoder for the token.
 
+## The third pass
+
+On a quiet EPYC at 60,000 requests a second, a bidder's profile was: sending 35%, receiving 10%, polling and napping 6%, the auction 14%, JSON 12.5%, the links
+thread 5.5%. Two copies of one build, side by side, differed by 3% in one run and 18% in the next, so nothing of a few percent can be seen end to end.
+
+| Tried | In the profile | Kept |
+|---|---|---|
+| Edge-triggered polling (`4c7fc9b`) | Polling fell from 3.5% to 2.9%, and receiving rose from 9.9% to 11.5%. The cache misses had only moved | No |
+| Counters and a histogram for each thread, in place of the library's (`c736ab9`) | About 1% gone | No: it replaces a library for a gain that we can't measure |
+| IPv4 sockets (a flag) | 22.5 µs a request, between two controls of 20.9 and 24.7 | No |
+
+One guarded chain for all of a round's bids might save 2–3%. We did not build it, since a paused processor could then make a dozen bids late, and not one.
+
 ## Still slow
 
 - The kernel is now about half of a bidder's CPU. On loopback, a third of that is the receiver's side of each answer.

@@ -61,7 +61,7 @@ trap was not a branch at all: the rehearsal and the bidder gave the router their
 that had long been warm, so that figure was the generator's own start.
 
 **The result.** On a quiet EPYC, `bench --scenario fresh-bidder` on `7740063` was ready in 4.2 s with 373 MB. Its first second had a p99 of 29 ms, where it had been 98–113, and
-where a control without the restart had 4. So the target of 15 ms is still missed, and we have not found the rest. On the Xeon, `wrk` at 17,000 requests
+where a control without the restart had 4. The rest [was not the compiler](miss-allowance.md). On the Xeon, `wrk` at 17,000 requests
 a second saw 8–13 ms in the first second and 5–10 in the next two; it waits for each answer, so it understates stalls. Those runs showed the first long block list loading the JDK's
 sorting classes on a request thread, so the rehearsal now has one.
 

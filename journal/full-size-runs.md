@@ -136,6 +136,14 @@ In the first large run one ledger node said "there is no leader" throughout, whi
 dialled it, and hung up two round trips later, about every 0.7 s. We suspected a loop of redials. In fact we had reused a
 certificate made for a smaller fleet, which did not name that host; `config keygen` makes only what is missing, and `config check` passed it. The first failed probe of a peer is now logged.
 
+## 21 cores, and again it was not the code
+
+`859fad8` ran once, on 12 machines with 100,000 requests a second each, and with the brokers on the ledger's machines. We chose three threads a bidder so that they would be 70%
+busy. They were 40–60% busy, because these hosts were the fastest yet, and withheld no time at all.
+
+The servers took 21.0 cores, and p99 was 2.4 ms. That is the goal, and we don't claim it for the code. The generators, which had not changed, took 20.5 cores where they had
+taken 28 and 35. The servers have cost 0.96–1.03 times their generators in every full-size run since the speed work, and 1.28 times before it. Fewer and larger bidders should have saved a few percent, and that does not show.
+
 ## Left open
 
 - A broker's death, or a leader's, was not tried with 600 bidders. Admission should hold, and will spread the move over some seconds.

@@ -152,3 +152,18 @@ seen held after 31.7 s of the 50 allowed. The run does not overload the ledger, 
 
 After db31308 changed when a bidder repeats a batch of notices, the promise check ran once on 97f8d03, which has the same product, with seed 276739933 and two shards.
 Every check held: 301,568 bids were on time and 7 undecided, 84,877 acknowledged wins were saved once, the worst single cut took 1,132 ms, and money was last seen held after 33.2 s (58.7 s with ledger outages).
+
+## Watermarks and the fresh bidder, from f5c2739
+
+Models that wrote none of it checked each fix in turn. What they found is in [notice-spool.md](notice-spool.md#a-sick-disk) and [miss-allowance.md](miss-allowance.md).
+No audit, simulator, seed, limit or workload changed. Two cases of `LeaderTest` went with the slowing of ledger time. The checker judged `WinsInArrearsTest` stricter on outcomes,
+as six of its seven cases fail without watermarks, but found that nothing then filled the leader's backlog. A new case does.
+
+Rolling upgrades from 6ab5048 and from f5c2739 to c3a9e55 passed their audits, as did a cold start on 6ab5048's logs and spools. All 14 fault runs passed on 3b2da15 with the
+5-minute window and seed 31043. The promise check held in every run:
+
+| Seed | Shards | Product | Bids | Undecided | Acknowledged wins | Worst single cut | Money still held |
+|---|---|---|---|---|---|---|---|
+| 963614828 | 1 | 859fad8 | 334,724 | 0 | 93,834 | 984 ms | 38.2 s |
+| 1004814647 | 2 | 859fad8 | 322,747 | 0 | 89,552 | 1,062 ms | 36.3 s |
+| 2591111969 | 2 | 6d346e2 | 320,497 | 24 | 87,061 | 1,220 ms | 33.0 s |

@@ -23,3 +23,19 @@ starts with a mark, so the reader searches on. A damaged file is set aside, not 
 **A full disk** leaves the wins in memory, still being forwarded, up to a limit.
 
 **Test bids** carry a token that reserved nothing, so any bidder can answer their notices without the ledger.
+
+## A sick disk
+
+Once the ledger [waits for spooled wins](win-overload.md#watermarks), a spool that sticks matters to the whole shard. Four independent checks in a row each
+found a fault here, and the third's were made by our fix for the second's.
+
+| Fault | Effect | Now |
+|---|---|---|
+| A segment can't be deleted | It was forwarded every 5 s for ever. The shard's periods stayed open for 107 s, until the folder was writable again | It is done with once it commits |
+| A write stalls | Its wins were neither on disk nor on their way, and one was written off after 22 s | After 5 s they are forwarded from memory |
+| The same, with older segments waiting | The reader waited for the writer's lock, and a win was written off after 14 s | The reader takes a segment up to its last finished append. An append that it overtakes is made again in a new one |
+| `stat` fails | `File.length()` gave 0, so two wins were deleted unread. `Files.exists` hides errors in the same way | The writer counts its own bytes, and any error but a missing file is retried |
+| Deletes stall | Each held a carrier of the virtual threads, which also dial brokers | One platform thread deletes |
+| A file is missing for a moment, or shrinks | It counted as empty, and could be deleted unread | A missing one is logged and left alone, and a short one is set aside |
+
+A file for each append would have needed no lock at all. We did not build it: a five-minute partition would leave some 12,000 files, forwarded one a round trip.

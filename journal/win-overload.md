@@ -13,7 +13,7 @@ Two things combined:
 - A bidder repeated every unanswered batch each 750 ms. Once the queue was that long, each win was sent up to four times, and then again from the spool.
 - Ledger time stands still in an outage, but an overloaded leader still commits its steps. So periods closed on the wins that it was turning away.
 
-## Options
+## The first answer
 
 | Option | Outcome |
 |---|---|
@@ -22,9 +22,9 @@ Two things combined:
 | Bidders report their oldest uncommitted win, and its period stays open | Not built. It alone would be exact, but it changes the protocol, and one sick bidder could hold everyone's money |
 | Slow the time when wins arrive after their window | Not built. Some always do |
 | Stop the time while the leader drops wins | Not built. Bidders take a stamp that stands still for a lost broker |
-| **Run it at a twentieth until 5 s after the last drop** | Chosen. Slow ledger time is always safe for budgets. It delays the return of money, as an outage does |
+| **Run it at a twentieth until 5 s after the last drop** | Chosen, and since removed. Slow ledger time is always safe for budgets. It delays the return of money, as an outage does |
 
-## Results
+### Results
 
 To provoke it, we ran the same seed with three threads a bidder, and pinned the five ledger nodes to a few processors. One run each.
 
@@ -41,9 +41,39 @@ with enough processors. The spools emptied, all 13,222 were saved, none was writ
 The first rule had a flaw, which review found. A receipt was credited to a batch's latest copy, so after one stall every later batch looked overtaken,
 and was sent twice for as long as the queue lasted. It is now credited to the first.
 
+## Watermarks
+
+Only the leader's own drops slowed its time, so a win that waited over 20 s at a broker, or behind a large spool, could still be written off.
+We had first put that in the docs as a limit. It is a wrong answer under default settings, so we built the option that we had passed over.
+
+| Option | Outcome |
+|---|---|
+| Forward the oldest wins first | Not built. It makes the fault rarer, and no more |
+| Report the stamp of the oldest waiting *bid* | Not built. Some replayed notice always has an old stamp, so no period would ever close |
+| Hold only the accounts that the waiting wins name | Not built. Those reports would be nearly as large as the wins |
+| Report when the oldest waiting win was *taken*, in every renewal, or the present if there is none (`103b155`) | No seed of 170,000 failed, but the simulator's worst return of money went from 11.5 s to 25.4 s of the 30 allowed. A failing node's stale mark stands for 10 s at each level, and we could not show that the sum stays within 30 |
+| **The same, only once a win has waited 1 s** (`c3a9e55`) | Chosen. A healthy fleet sends none, so faults cost what they did. The word has 13 s to reach the ledger, which is longer than a lease |
+
+Ledger time runs at full speed again, so overload no longer slows pacing or the expiry of leases. The price is that a backlog holds the whole shard's
+lost-bid money. That costs time, where the alternative costs money.
+
+Our fear had been one sick bidder holding everyone's money. So a mark counts only while its holder acknowledges new replies, and a bidder drops wins that it
+can't read back after 10 s. That was not enough: see [the spool](notice-spool.md#a-sick-disk).
+
+A model that wrote none of it provoked the fault on real processes: three ledger nodes on one busy processor, under 80,000–100,000 replays a second.
+
+| Code | Longest wait | Wins counted as late | Written off | Periods closed late by |
+|---|---|---|---|---|
+| `f5c2739` | 71 s | 146 | 4 | |
+| `f5c2739`, a milder run | 50 s | Not counted | 0 | |
+| `c3a9e55`, four runs, two with a bidder's restart | 42–75 s | 0 | 0 | 32–136 s |
+
+Five more runs were void, or nearly: nothing fell far behind. That includes both that tried to overload a broker, so only `WinsInArrearsTest` shows that case.
+The 136 s overstates it: the gauge then showed the ledger's whole age after a restart with a spool. Held money returned within 15 s of pausing the campaigns.
+
 ## Left open
 
-Only the leader's own drops slow its time. A win that waits over 20 s at an overloaded broker, or behind a large spool, can still be written off.
-
-The failed run also had one late bid in 4.8 M, at 81.7 ms of 80, while 20% of answers were late. The kernel checks the deadline at 70 ms, so either the
-request or the answer spent 12 ms inside the kernel or a paused processor. We could not tell which.
+- A bidder that is stopped for 10 s or more, with wins in its spool, is not waited for.
+- The first failed run also had one late bid in 4.8 M, at 81.7 ms of 80, while 20% of answers were late. The kernel checks the deadline at 70 ms, so either the
+  request or the answer spent 12 ms inside the kernel or a paused processor. We could not tell which. It happened again on `f5c2739`: one bid in 3.8 M, at 152.4 ms of 150,
+  on a host that kept the vCPUs waiting for 637 s in a run of 153.
