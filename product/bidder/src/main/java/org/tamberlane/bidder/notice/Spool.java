@@ -32,7 +32,7 @@ import org.tamberlane.escrow.wire.Wire;
  * reader find the records that follow a damaged one.
  */
 final class Spool implements AutoCloseable {
-    /** A segment's notices, a list for each record. {@code damaged}: it also has bytes that are no record. */
+    /** A segment's notices, a list for each record. {@code damaged}: it was cut short, or has bytes that are no record. */
     record Segment(Path file, long length, List<List<Notice>> batches, boolean damaged) {
         Segment withoutBatches() {
             return new Segment(file, length, List.of(), damaged);
@@ -128,6 +128,13 @@ final class Spool implements AutoCloseable {
             }
             oldest.taken = true;
         }
+        // Not exists(), which is also false when the disk fails.
+        if (Files.notExists(oldest.file)) {
+            LOG.error("{} has gone before its wins were forwarded; put it back and restart this bidder", oldest.file);
+            release();
+            bytes.addAndGet(-oldest.length);
+            return Optional.empty();
+        }
         return Optional.of(read(oldest.file, oldest.length));
     }
 
@@ -214,11 +221,10 @@ final class Spool implements AutoCloseable {
     }
 
     private static Segment read(Path file, long length) throws IOException {
-        // Not exists(), which is also false when the disk fails.
-        ByteBuffer all = ByteBuffer.wrap(Files.notExists(file) ? new byte[0] : Files.readAllBytes(file));
+        ByteBuffer all = ByteBuffer.wrap(Files.readAllBytes(file));
         all.limit((int) Math.min(all.limit(), length));
         List<List<Notice>> batches = new ArrayList<>();
-        boolean damaged = false;
+        boolean damaged = all.limit() < length;
         for (int at = 0; at < all.limit(); ) {
             byte[] payload = payloadAt(all, at);
             if (payload != null && Wire.decode(payload) instanceof Message.Notices batch) {

@@ -72,6 +72,26 @@ class SpoolTest {
         }
     }
 
+    @Test
+    void aSegmentThatIsMovedAwayIsPassedOverAndOneThatShrinksIsDamaged() throws IOException {
+        Path file = dataDir.resolve("notices-0/000000000000000001.spool");
+        Path away = dataDir.resolve("away");
+        try (var spool = new Spool(0, dataDir)) {
+            spool.append(List.of(List.of(win(1)), List.of(win(2))));
+            Files.move(file, away);
+            assertThat(spool.oldest()).isEmpty();
+            assertThat(spool.emptied()).isDone();
+            Files.move(away, file);
+        }
+        try (var spool = new Spool(0, dataDir)) {
+            byte[] whole = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(whole, whole.length / 2));
+            Spool.Segment segment = spool.oldest().orElseThrow();
+            assertThat(segment.batches()).containsExactly(List.of(win(1)));
+            assertThat(segment.damaged()).isTrue();
+        }
+    }
+
     private Spool.Segment reopen(Path file, byte[] content) throws IOException {
         Files.write(file, content);
         try (var spool = new Spool(0, dataDir)) {
