@@ -3,6 +3,8 @@ package org.tamberlane.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.tamberlane.command.UserError;
@@ -13,8 +15,10 @@ import org.tamberlane.command.UserError;
  */
 final class Ports {
     private static final int LOWEST = 10_000;
-    private static final int BLOCKS = 280;
+    private static final int MOST_BLOCKS = 280;
     private static final int BLOCK_SIZE = 80;
+    private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int BLOCKS = blocksBelowOutgoingRange();
 
     private int block = ThreadLocalRandom.current().nextInt(BLOCKS);
     private int blocksTried;
@@ -34,6 +38,16 @@ final class Ports {
             }
         }
         return next++;
+    }
+
+    /** All of them where the range is unknown, or leaves no room. */
+    private static int blocksBelowOutgoingRange() {
+        try (var range = new Scanner(OUTGOING_RANGE)) {
+            int blocks = (range.nextInt() - LOWEST) / BLOCK_SIZE;
+            return blocks > 0 ? Math.min(blocks, MOST_BLOCKS) : MOST_BLOCKS;
+        } catch (IOException notLinux) {
+            return MOST_BLOCKS;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -130,7 +130,9 @@ final class Spool implements AutoCloseable {
         }
         // Not exists(), which is also false when the disk fails.
         if (Files.notExists(oldest.file)) {
-            LOG.error("{} has gone before its wins were forwarded; put it back and restart this bidder", oldest.file);
+            LOG.error(
+                    "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
+                    oldest.file);
             release();
             bytes.addAndGet(-oldest.length);
             return Optional.empty();
