@@ -3,6 +3,7 @@ package org.tamberlane.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,7 +43,7 @@ final class Ports {
 
     /** All of them where the range is unknown, or leaves no room. */
     private static int blocksBelowOutgoingRange() {
-        try (var range = new Scanner(OUTGOING_RANGE)) {
+        try (var range = new Scanner(OUTGOING_RANGE, StandardCharsets.US_ASCII)) {
             int blocks = (range.nextInt() - LOWEST) / BLOCK_SIZE;
             return blocks > 0 ? Math.min(blocks, MOST_BLOCKS) : MOST_BLOCKS;
         } catch (IOException notLinux) {
