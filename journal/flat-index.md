@@ -97,6 +97,9 @@ in ZGC, was wrong: its log had none. There were three causes.
 The seconds of the edit had p99 of 64, 39, 27 and 52 ms before, and 28, 13 and 14 ms in the better of those two runs. The generator, on one processor, had
 stalls of 30 to 60 ms in seconds without any edit, so this rig cannot say whether p99.9 stays under 15 ms.
 
+A quiet machine has since said that it does not. At 64,900 requests a second, the edit's worst second had a p99 of 47, 80 and 72 ms, and two of those three runs missed p99.9.
+At 50,900, on `173e28c`, it had been 17 and 30. We have not separated the higher rate from the changes in between.
+
 ## Still slow
 
 - While one of several shards has no permit, its funded campaigns are matched and refused in the same way as stale ones were.

@@ -167,3 +167,6 @@ Rolling upgrades from 6ab5048 and from f5c2739 to c3a9e55 passed their audits, a
 | 963614828 | 1 | 859fad8 | 334,724 | 0 | 93,834 | 984 ms | 38.2 s |
 | 1004814647 | 2 | 859fad8 | 322,747 | 0 | 89,552 | 1,062 ms | 36.3 s |
 | 2591111969 | 2 | 6d346e2 | 320,497 | 24 | 87,061 | 1,220 ms | 33.0 s |
+| 2736910425 | 1 | fc3967f | 294,495 | 7 | 81,810 | 1,185 ms | 32.3 s |
+
+One more run, on f5cfa9e with seed 1340723715, was void: the cluster did not start, because that machine's outgoing ports began at 16384 and one took a node's. fc3967f reads the range.
