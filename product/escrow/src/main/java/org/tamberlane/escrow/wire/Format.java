@@ -11,8 +11,22 @@ public final class Format {
     /** Each group of fields is a record with a length, so it can grow. This build starts no log entry in an older one. */
     public static final int RECORDS = 3;
 
+    // Format 4 has a constant for each rule or field that waits for it.
+
+    // Edits and campaigns
+
+    // Days and windows
+
+    // Charges and write-offs
+
+    // Claims and notices
+
+    // Pacing and leases
+
+    // Stored bytes
+
     /** The newest that this build knows. */
-    public static final int NEWEST = 3;
+    public static final int NEWEST = 4;
 
     private Format() {}
 
