@@ -17,8 +17,10 @@ import org.tamberlane.escrow.wire.WireWriter;
  * After an upgrade each replica replays the old build's entries from a snapshot of its own, and all must come to the
  * same books and the same win log.
  *
- * <p>The archive was written by commit f5b803d; never make it again with a later one. It has simulator runs, to which
- * were added watermarks, priced repeats of unpriced wins, three more days and a win past the horizon.
+ * <p>Each archive was written by the commit that it names; never make it again with a later one. That of f5b803d has
+ * simulator runs, to which were added watermarks, priced repeats of unpriced wins, three more days and a win past the
+ * horizon. That of 346d2d1 has simulator runs, and random stories of midnights, wrong dates, zone edits across the date
+ * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -31,12 +33,19 @@ class ReleasedLogTest {
     }
 
     static List<Log> logs() throws IOException {
+        List<Log> logs = logsOf("f5b803d");
+        logs.addAll(logsOf("346d2d1"));
+        return logs;
+    }
+
+    private static List<Log> logsOf(String commit) throws IOException {
         List<Log> logs = new ArrayList<>();
-        try (var zip = new ZipInputStream(ReleasedLogTest.class.getResourceAsStream("/books/logs-of-f5b803d.zip"))) {
+        try (var zip =
+                new ZipInputStream(ReleasedLogTest.class.getResourceAsStream("/books/logs-of-" + commit + ".zip"))) {
             for (ZipEntry file = zip.getNextEntry(); file != null; file = zip.getNextEntry()) {
                 var in = new WireReader(zip.readAllBytes());
                 logs.add(new Log(
-                        file.getName(),
+                        commit + " " + file.getName(),
                         in.list(WireReader::bytes),
                         in.list(item -> new Saved(item.index(), item.bytes())),
                         in.bytes()));
