@@ -1,5 +1,7 @@
 package org.tamberlane.node.setup;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,6 +10,7 @@ import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.TlsFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,7 +29,8 @@ public final class ConfigCommand implements Subcommand {
             @Option(
                             names = "--role",
                             paramLabel = "ROLE",
-                            description = "Checks only what a ledger, broker or bidder reads.")
+                            description =
+                                    "Checks only what a ledger, broker or bidder reads. Default: all, or on a machine without the authority's key, the roles whose certificates it has.")
                     @Nullable
                     Role role,
             @Option(
@@ -36,14 +40,23 @@ public final class ConfigCommand implements Subcommand {
                     @Nullable
                     String name) {
         FleetConfig fleet = FleetConfig.read(file);
-        FleetCheck check = name != null
-                ? new FleetCheck(fleet, List.of(Role.LEDGER), List.of(fleet.ledger(name)))
-                : new FleetCheck(fleet, role == null ? List.of(Role.values()) : List.of(role), fleet.ledgers());
+        boolean canIssue = Credentials.canIssue(fleet.tls());
+        List<Role> roles =
+                name != null ? List.of(Role.LEDGER) : role != null ? List.of(role) : rolesToCheck(fleet.tls());
+        var check = new FleetCheck(fleet, roles, name != null ? List.of(fleet.ledger(name)) : fleet.ledgers());
         if (!check.errors().isEmpty()) {
-            throw new UserError("nodes could not run from " + file + ":\n  " + String.join("\n  ", check.errors())
-                    + "\nTo make missing secrets and mend the nodes' certificates: tamberlane config keygen " + file);
+            throw new UserError(
+                    "nodes could not run from " + file + ":\n  " + String.join("\n  ", check.errors())
+                            + (canIssue
+                                    ? "\nTo make missing secrets and mend the nodes' certificates: tamberlane config keygen "
+                                            + file
+                                    : "\nCopy what is missing from the machine that has the authority's key. Run config keygen only there."));
         }
         PrintWriter out = spec.commandLine().getOut();
+        if (roles.size() < Role.values().length) {
+            out.println(
+                    "Checked only for: " + roles.stream().map(Role::toString).collect(joining(", ")) + ".");
+        }
         check.warnings().forEach(warning -> out.println("warning: " + warning));
         out.printf(
                 "%s is valid. Regions: %d, ledger nodes: %d, brokers: %d, exchanges: %d.%n",
@@ -52,6 +65,12 @@ public final class ConfigCommand implements Subcommand {
                 fleet.ledgers().size(),
                 fleet.brokers().size(),
                 fleet.exchanges().size());
+    }
+
+    /** A node's machine has only its own roles' files, and the authority's machine has those of all. */
+    private static List<Role> rolesToCheck(TlsFiles tls) {
+        List<Role> here = Credentials.rolesHere(tls);
+        return Credentials.canIssue(tls) || here.isEmpty() ? List.of(Role.values()) : here;
     }
 
     @Command(

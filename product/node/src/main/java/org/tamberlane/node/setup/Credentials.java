@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
@@ -23,7 +24,8 @@ import org.tamberlane.node.tls.RaftHosts;
 
 /**
  * Makes the keys, tokens and certificates that a fleet file names. It replaces only a role's certificate and key that
- * won't do, and keeps those beside the new ones.
+ * won't do, and keeps those beside the new ones. Where it can't make every certificate, as on a node's machine, it makes
+ * nothing: a token or signing key that was made there would differ from the fleet's.
  */
 public final class Credentials {
     private static final int SECRET_BYTES = 24;
@@ -45,6 +47,7 @@ public final class Credentials {
     /** Returns a line for each thing that it did. Price keys are left out, since their exchange issues them. */
     public static List<String> createMissing(FleetConfig fleet) {
         return run(fleet, credentials -> {
+            credentials.requireAuthority();
             credentials.createSecrets();
             for (Role role : Role.values()) {
                 credentials.mendCertificate(role);
@@ -67,6 +70,33 @@ public final class Credentials {
         return credentials.done;
     }
 
+    /** Whether certificates can be made on this machine: it has the authority's key, or the fleet has no files yet. */
+    static boolean canIssue(TlsFiles tls) {
+        return Files.exists(tls.caFile())
+                ? Files.exists(tls.authorityKeyFile())
+                : rolesHere(tls).isEmpty();
+    }
+
+    /** The roles whose certificate or key is on this machine. */
+    static List<Role> rolesHere(TlsFiles tls) {
+        return Stream.of(Role.values())
+                .filter(role -> Files.exists(tls.certFile(role)) || Files.exists(tls.keyFile(role)))
+                .toList();
+    }
+
+    private void requireAuthority() {
+        if (canIssue(tls)) {
+            return;
+        }
+        for (Role role : Role.values()) {
+            faultOf(role).ifPresent(fault -> {
+                throw new UserError(
+                        fault + "\nNothing was made. A new certificate needs tls.ca_file and the authority's key, "
+                                + tls.authorityKeyFile() + ", so run config keygen where you keep them.");
+            });
+        }
+    }
+
     private void createSecrets() throws IOException {
         List<Secret> secrets = new ArrayList<>();
         fleet.signing().keys().forEach(key -> secrets.add(key.secret()));
@@ -83,23 +113,18 @@ public final class Credentials {
     }
 
     private void mendCertificate(Role role) throws IOException {
-        Set<String> dialled = role == Role.LEDGER ? RaftHosts.of(fleet, fleet.ledgers()) : Set.of();
-        Optional<String> fault = faultOf(role, dialled);
+        Optional<String> fault = faultOf(role);
         if (fault.isEmpty()) {
             return;
         }
         boolean exists = Files.exists(tls.certFile(role));
-        if (Files.exists(tls.caFile()) ? !Files.exists(tls.authorityKeyFile()) : exists) {
-            throw new UserError(fault.get() + "\nA new certificate needs tls.ca_file and the authority's key, "
-                    + tls.authorityKeyFile());
-        }
         if (exists) {
             done.add(fault.get());
         }
         Set<String> hosts = new LinkedHashSet<>(LOOPBACK);
         if (role == Role.LEDGER) {
             fleet.ledgers().forEach(ledger -> hosts.add(ledger.host()));
-            hosts.addAll(dialled);
+            hosts.addAll(dialledHosts(role));
         }
         save(authority().issue(role, hosts), tls.certFile(role), tls.keyFile(role));
         if (exists) {
@@ -107,9 +132,13 @@ public final class Credentials {
         }
     }
 
-    private Optional<String> faultOf(Role role, Set<String> hosts) {
+    private Set<String> dialledHosts(Role role) {
+        return role == Role.LEDGER ? RaftHosts.of(fleet, fleet.ledgers()) : Set.of();
+    }
+
+    private Optional<String> faultOf(Role role) {
         try {
-            NodeCertificate certificate = new NodeCertificate(tls, role, hosts);
+            NodeCertificate certificate = new NodeCertificate(tls, role, dialledHosts(role));
             certificate.requireTrusted();
             return FleetCheck.expiryWarning("tls.cert_file: " + tls.certFile(role), certificate.expiry());
         } catch (UserError e) {

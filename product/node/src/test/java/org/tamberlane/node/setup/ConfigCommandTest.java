@@ -11,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.TestFleet;
 import org.tamberlane.node.config.FleetConfig;
@@ -138,6 +141,29 @@ class ConfigCommandTest {
     }
 
     @Test
+    void aBiddersMachineIsCheckedAsOneAndIsNotSentToKeygen() throws IOException {
+        keepOnlyABiddersSecrets();
+        assertThat(run("check")).contains("Checked only for: bidder.", "is valid");
+        assertThat(run("check", "--role", "LEDGER")).contains("ledger.pem is missing");
+
+        Files.delete(secret("signing-1"));
+        assertThat(run("check"))
+                .contains("signing.keys[0].file: cannot read", "Copy what is missing")
+                .doesNotContain("tamberlane config keygen", "is valid");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"signing-1", "ca.pem", "bidder.pem"})
+    void keygenWritesNothingOnABiddersMachine(String alsoMissing) throws IOException {
+        keepOnlyABiddersSecrets();
+        Files.delete(secret(alsoMissing));
+        List<Path> before = secrets();
+
+        assertThat(run("keygen")).contains("Nothing was made");
+        assertThat(secrets()).isEqualTo(before);
+    }
+
+    @Test
     void aFileThatNamesOneCertificateGetsOneForEachRole() throws IOException {
         TestFleet.edit(file, "{role}.pem", "node.pem");
         TestFleet.edit(file, "{role}.key", "node.key");
@@ -153,6 +179,20 @@ class ConfigCommandTest {
                 file, "\ntls:", "\nadmin_https: {cert_file: secrets/ledger.pem, key_file: secrets/broker.key}\ntls:");
 
         assertThat(run("check")).contains("admin_https.key_file: ", "is not the key");
+    }
+
+    private void keepOnlyABiddersSecrets() throws IOException {
+        for (Path each : secrets()) {
+            if (each.getFileName().toString().matches("ca.pem.key|token-.*|ledger.*|broker.*")) {
+                Files.delete(each);
+            }
+        }
+    }
+
+    private List<Path> secrets() throws IOException {
+        try (Stream<Path> files = Files.list(secret(""))) {
+            return files.sorted().toList();
+        }
     }
 
     private Path secret(String name) {
