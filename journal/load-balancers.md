@@ -25,3 +25,28 @@ every broker is down, all bidders still fail `/readyz/bids`. So the shipped conf
 - HAProxy's own error replies end the connection, so a region with no ready bidder is answered by `http-request return`, which doesn't.
 
 nginx has no active checks without a paid module. It tries a local bidder, which spools the win, and on a 503 another region.
+
+## Time spent in the balancer
+
+HAProxy repeated a request whose bidder had died, and the second bidder took it for new: 16 of 32 requests with a `tmax` of 200 got a bid after 0.9 s.
+
+| Option | Verdict |
+|---|---|
+| Never repeat a bid request | It mends that case alone, and HAProxy then closes a kept-alive connection without an answer |
+| Send how long the request has waited | No clock can be wrong, but the header is written once, so a repeat or a slow connect is not counted |
+| **Stamp the request with the balancer's wall time** | Chosen. The bidder takes the earlier of that and its own date, so a wrong clock can cost bids but can't make one late |
+
+We expected the stamp to cover a paused balancer too. It does not: a request that waits in the balancer's socket is stamped after the pause, and a bid
+that waits there has already left the bidder. Neither program shows the kernel's receive time.
+
+HAProxy can do both in its configuration. A check that runs every 3 ms moves a variable towards the wall clock by at most 10 ms, and requests are stamped
+with that, so after a pause it lags for about half as long again while the backlog is read. Setting it straight to the clock would be wrong, as the check may run before the sockets are read.
+The bidder returns each bid's deadline on the balancer's clock, and HAProxy turns a late one into 204. The first version passed every late bid, because `res.hdr_val` reads only 32 bits.
+
+Stock nginx has no timers or comparisons to do this with. Its Lua module has, but a file that needs it would not load on most installations.
+
+## Ordinary traffic that became errors
+
+nginx refused a win with a 9 KB cookie. We looked for every place where a balancer is stricter than a bidder, and the test now sends each: cookies of 40 KB (dropped, since a bidder takes 16 KiB of head),
+a 15 KB URL or referrer, 150 headers, a header name with an underscore, unescaped bytes in a query, and a 1 MiB body. HAProxy also answered 408 on a connection
+that had been opened 10 s ahead of need, and both files stopped accepting at 8,000 connections. Those two are changed but have no test.

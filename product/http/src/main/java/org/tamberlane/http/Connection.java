@@ -39,6 +39,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     private long arrivalNanos;
     private long lastReadArrivalNanos;
     private long lastRequestNanos = System.nanoTime();
+    private long receivedMillis;
     private boolean acceptsGzip;
     private boolean serving;
     private boolean postponed;
@@ -108,6 +109,10 @@ final class Connection implements ClientSocket.Listener, Responder {
         sendHeld();
         worker.clock.countRequest();
         acceptsGzip = request.acceptsGzip();
+        receivedMillis = request.receivedMillis();
+        if (receivedMillis != Request.NOT_STAMPED) {
+            countWaitInBalancer();
+        }
         ending = request.closes() || (worker.isDraining() && !requests.hasMore());
         try {
             worker.handler.handle(request, this);
@@ -121,6 +126,13 @@ final class Connection implements ClientSocket.Listener, Responder {
             arrivalNanos = lastReadArrivalNanos;
             lastRequestNanos = worker.clock.emptyAtNanos();
         }
+    }
+
+    /** A stamp can only make a request older, so a wrong clock leaves the socket's own date in force. */
+    private void countWaitInBalancer() {
+        long nowNanos = System.nanoTime();
+        long waitedMillis = Math.clamp(System.currentTimeMillis() - receivedMillis, 0, Integer.MAX_VALUE);
+        arrivalNanos = nowNanos - Math.max(nowNanos - arrivalNanos, TimeUnit.MILLISECONDS.toNanos(waitedMillis));
     }
 
     private void returnReader() {
@@ -159,7 +171,10 @@ final class Connection implements ClientSocket.Listener, Responder {
     public void sendBefore(long deadlineNanos, ByteBuffer json, Outcome outcome) {
         try {
             if (waiting == 0) {
-                held = worker.responses.hold(json, acceptsGzip, ending, deadlineNanos, outcome);
+                long deadlineMillis = receivedMillis == Request.NOT_STAMPED
+                        ? Request.NOT_STAMPED
+                        : receivedMillis + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
+                held = worker.responses.hold(json, acceptsGzip, ending, deadlineNanos, deadlineMillis, outcome);
             } else {
                 send(Answer.NO_CONTENT);
             }

@@ -13,7 +13,7 @@ public interface Responder {
         void accept(boolean maybeSent);
     }
 
-    /** The earliest moment at which the request's first byte can have reached this machine. */
+    /** The earliest moment at which the request's first byte can have reached this machine, or a load balancer that stamped it. */
     long arrivalNanos();
 
     /** How long the whole request may have waited in a queue of others; zero if the event loop has no queue. */

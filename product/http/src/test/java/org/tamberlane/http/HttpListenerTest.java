@@ -289,6 +289,25 @@ class HttpListenerTest {
     }
 
     @Test
+    void aBalancersStampCanOnlyMakeARequestOlder() throws Exception {
+        long now = System.currentTimeMillis();
+        RawClient client = connect();
+        assertThat(client.send(stamped(60_000, now - 60_000)).read().status()).isEqualTo(204);
+        assertThat(client.send(stamped(60_000, now / 1000 + ".000-60.000"))
+                        .read()
+                        .status())
+                .isEqualTo(204);
+        assertThat(client.send(stamped(0, now + 60_000)).read().status()).isEqualTo(204);
+        assertThat(client.send(stamped(60_000, now)).read().head()).contains("Tamberlane-Deadline: " + (now + 60_000));
+        assertThat(client.send(echo("a")).read().head()).contains("200 OK").doesNotContain("Deadline");
+        assertThat(client.send(stamped(60_000, "noon")).read().status()).isEqualTo(400);
+    }
+
+    private static String stamped(int allowedMillis, Object stamp) {
+        return post("/echo/" + allowedMillis, "Tamberlane-Received: " + stamp + "\r\n", "x");
+    }
+
+    @Test
     void closesAfterTheAnswerWhenAskedOrDraining() throws Exception {
         RawClient asking = connect().send(post("/echo/60000", "Connection: close\r\n", "a"));
         assertThat(asking.read().head()).contains("Connection: close");

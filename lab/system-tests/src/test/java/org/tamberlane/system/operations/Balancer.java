@@ -63,6 +63,19 @@ final class Balancer implements AutoCloseable {
         return url.replaceFirst("//[^/]+", "//127.0.0.1:" + port);
     }
 
+    /** Sends the balancer a signal, such as {@code STOP}. */
+    void signal(String signal) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                .start()
+                .waitFor();
+    }
+
+    Socket connect() throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(20_000);
+        return socket;
+    }
+
     @Override
     public String toString() {
         return name;

@@ -1,9 +1,12 @@
 package org.tamberlane.system.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +33,8 @@ class LoadBalancerTest {
             """;
     private static final String REQUEST = """
             {"id": "1", "tmax": 1000, "imp": [{"id": "1", "banner": {"w": 300, "h": 250}}]}""";
+    private static final int HURRIED_MILLIS = 200;
+    private static final String HURRIED = REQUEST.replace("1000", Integer.toString(HURRIED_MILLIS));
 
     private LocalCluster nodes;
     private List<Node> local;
@@ -51,12 +56,115 @@ class LoadBalancerTest {
             try (Balancer haproxy = Balancer.haproxy(nodes.dir(), bidderByHost);
                     Balancer nginx = Balancer.nginx(nodes.dir(), bidderByHost)) {
                 balancers = List.of(haproxy, nginx);
+                takesOrdinaryTraffic();
+                countsTheTimeThatARequestTakesToArrive();
+                withHaproxyPaused(haproxy);
+                withABidderFrozenAndKilled();
                 withNoLedgerMajority();
                 withOneRegionCutOff();
                 withEveryLocalBidderDead();
             }
-            TestCluster.await("every win to be charged", PATIENCE, () -> winsCharged() == 3 * 2 * WINS_EACH);
+            TestCluster.await("every win to be charged", PATIENCE, () -> winsCharged() == 4 * 2 * WINS_EACH);
         }
+    }
+
+    /** What browsers add to a win, and the shapes that a bid request may take. */
+    private void takesOrdinaryTraffic() throws Exception {
+        List<String> extras = List.of(
+                " HTTP/1.1\r\nCookie: a=" + "b".repeat(9_000),
+                " HTTP/1.1\r\nCookie: a=" + "b".repeat(40_000),
+                " HTTP/1.1\r\nReferer: https://a.example/" + "b".repeat(15_000),
+                " HTTP/1.1" + "\r\nX-A: b".repeat(150),
+                " HTTP/1.1\r\nX_A.b: caf\u00e9",
+                "&page=" + "b".repeat(15_000) + " HTTP/1.1",
+                "&a=%%MACRO%%&b=${MACRO}&c=caf\u00e9|[]\"^ HTTP/1.1",
+                " HTTP/1.0");
+        List<String> wins = bidThroughEach();
+        for (int i = 0; i < wins.size(); i++) {
+            Balancer balancer = balancers.get(i / WINS_EACH);
+            String extra = extras.get(i % extras.size());
+            assertThat(statusOf(balancer, "GET " + targetOf(wins.get(i)) + extra + "\r\nHost: a\r\n\r\n"))
+                    .as("%s, a win with extra %d", balancer, i % extras.size())
+                    .isEqualTo(204);
+        }
+        String patient = REQUEST.replace("1000", "20000");
+        for (Balancer balancer : balancers) {
+            for (String extra : extras) {
+                assertThat(statusOf(balancer, bidRequest(patient).replace(" HTTP/1.1", extra)))
+                        .as("%s, a bid request with extra %d", balancer, extras.indexOf(extra))
+                        .isEqualTo(200);
+            }
+            String largest = patient + " ".repeat((1 << 20) - patient.length());
+            assertThat(statusOf(balancer, bidRequest(largest)))
+                    .as("%s", balancer)
+                    .isEqualTo(200);
+        }
+    }
+
+    private void countsTheTimeThatARequestTakesToArrive() throws Exception {
+        String request = bidRequest(HURRIED);
+        for (Balancer balancer : balancers) {
+            for (int split : List.of(10, request.length() - 10)) {
+                try (Socket socket = send(balancer.connect(), request.substring(0, split))) {
+                    Thread.sleep(2 * HURRIED_MILLIS);
+                    assertThat(statusOf(send(socket, request.substring(split))))
+                            .as("%s, split at %d", balancer, split)
+                            .isEqualTo(204);
+                }
+            }
+        }
+    }
+
+    /** First a request waits unread, and then a bid does. nginx can see neither. */
+    private void withHaproxyPaused(Balancer haproxy) throws Exception {
+        haproxy.signal("STOP");
+        try (Socket socket = send(haproxy.connect(), bidRequest(HURRIED))) {
+            Thread.sleep(2 * HURRIED_MILLIS);
+            haproxy.signal("CONT");
+            assertThat(statusOf(socket)).isEqualTo(204);
+        }
+        Http.awaitBid(bidUrl(haproxy), HURRIED);
+
+        local.forEach(bidder -> nodes.pause(bidder.name()));
+        try (Socket socket = send(haproxy.connect(), bidRequest(REQUEST))) {
+            Thread.sleep(50);
+            haproxy.signal("STOP");
+            local.forEach(bidder -> nodes.resume(bidder.name()));
+            Thread.sleep(1_200);
+            haproxy.signal("CONT");
+            assertThat(statusOf(socket)).isEqualTo(204);
+        }
+        Http.awaitBid(bidUrl(haproxy), HURRIED);
+    }
+
+    /** A balancer may repeat the requests that the dead bidder held, but they are too old for a bid. */
+    private void withABidderFrozenAndKilled() throws Exception {
+        String frozen = local.getFirst().name();
+        nodes.pause(frozen);
+        List<Socket> sockets = new ArrayList<>();
+        for (Balancer balancer : balancers) {
+            for (int i = 0; i < 32; i++) {
+                sockets.add(send(balancer.connect(), bidRequest(HURRIED)));
+            }
+        }
+        Thread.sleep(3 * HURRIED_MILLIS);
+        List<Socket> unanswered = new ArrayList<>();
+        for (Socket socket : sockets) {
+            if (socket.getInputStream().available() == 0) {
+                unanswered.add(socket);
+            }
+        }
+        nodes.kill(frozen);
+
+        assertThat(unanswered).isNotEmpty();
+        for (Socket socket : unanswered) {
+            assertThat(statusOf(socket)).isEqualTo(204);
+        }
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        nodes.start(frozen);
+        nodes.awaitReady();
     }
 
     private void withNoLedgerMajority() throws Exception {
@@ -77,7 +185,7 @@ class LoadBalancerTest {
 
         majority.forEach(ledger -> nodes.start(ledger.name()));
         nodes.awaitReady();
-        TestCluster.await("the spooled wins to be charged", PATIENCE, () -> winsCharged() == wins.size());
+        TestCluster.await("the spooled wins to be charged", PATIENCE, () -> winsCharged() == 2 * wins.size());
     }
 
     /** Others can bid, so its bidder should be passed over, and it must still take what notices it gets. */
@@ -138,6 +246,31 @@ class LoadBalancerTest {
 
     private String bidUrl(Balancer balancer) {
         return balancer.route(local.getFirst().bidUrls().get("default"));
+    }
+
+    private String bidRequest(String body) {
+        return "POST " + targetOf(local.getFirst().bidUrls().get("default"))
+                + " HTTP/1.1\r\nHost: a\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private static String targetOf(String url) {
+        return url.replaceFirst("http://[^/]+", "");
+    }
+
+    private static Socket send(Socket socket, String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    private static int statusOf(Balancer balancer, String request) throws IOException {
+        try (Socket socket = balancer.connect()) {
+            return statusOf(send(socket, request));
+        }
+    }
+
+    private static int statusOf(Socket socket) throws IOException {
+        socket.getInputStream().skipNBytes("HTTP/1.1 ".length());
+        return Integer.parseInt(new String(socket.getInputStream().readNBytes(3), UTF_8));
     }
 
     private static List<Integer> statusesOf(List<String> urls) throws Exception {

@@ -13,6 +13,7 @@ public final class JsonResponseEncoder implements AutoCloseable {
     private static final byte[] HEAD =
             ascii("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: ");
     private static final byte[] GZIP = ascii("\r\nContent-Encoding: gzip");
+    private static final byte[] DEADLINE = ascii("\r\nTamberlane-Deadline: ");
     private static final byte[] CLOSE = ascii("\r\nConnection: close");
     private static final byte[] HEAD_END = ascii("\r\n\r\n");
     private static final byte[] GZIP_MEMBER_HEADER = {0x1f, (byte) 0x8b, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, -1};
@@ -22,12 +23,20 @@ public final class JsonResponseEncoder implements AutoCloseable {
     private final CRC32 checksum = new CRC32();
     private final ByteBuf compressed = Unpooled.buffer();
 
-    /** Appends the response to {@code out}; {@code last} announces that the connection closes after it. */
-    public void encode(ByteBuffer json, boolean gzip, boolean last, ByteBuf out) {
+    /**
+     * Appends the response to {@code out}.
+     *
+     * @param last announces that the connection closes after it
+     * @param deadlineMillis for the load balancer to check on its own clock, or {@link Request#NOT_STAMPED}
+     */
+    public void encode(ByteBuffer json, boolean gzip, boolean last, long deadlineMillis, ByteBuf out) {
         ByteBuffer body = gzip ? compress(json) : json;
         out.writeBytes(HEAD).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
         if (gzip) {
             out.writeBytes(GZIP);
+        }
+        if (deadlineMillis != Request.NOT_STAMPED) {
+            out.writeBytes(DEADLINE).writeCharSequence(Long.toString(deadlineMillis), US_ASCII);
         }
         if (last) {
             out.writeBytes(CLOSE);

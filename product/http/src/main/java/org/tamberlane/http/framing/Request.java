@@ -13,6 +13,8 @@ public final class Request {
         OTHER
     }
 
+    public static final long NOT_STAMPED = Long.MIN_VALUE;
+
     private final RequestHead head;
     private final int maxBodyBytes;
     private final Gunzip gunzip;
@@ -84,6 +86,11 @@ public final class Request {
 
     public boolean acceptsGzip() {
         return head.acceptsGzip;
+    }
+
+    /** When a load balancer says that it received the request, on its wall clock, or {@link #NOT_STAMPED}. */
+    public long receivedMillis() {
+        return head.receivedMillis;
     }
 
     /** Whether the client wants the connection closed after the answer. */

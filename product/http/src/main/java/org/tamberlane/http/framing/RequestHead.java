@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 final class RequestHead {
     static final long NO_LENGTH = -1;
 
+    private static final long LARGEST_NUMBER = 1L << 50;
     private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*");
 
     Request.Method method = Request.Method.OTHER;
@@ -23,6 +24,7 @@ final class RequestHead {
     boolean gzipped;
     boolean unknownEncoding;
     boolean acceptsGzip;
+    long receivedMillis;
     private boolean http10;
 
     void readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
@@ -40,6 +42,7 @@ final class RequestHead {
         targetStart = methodEnd + 1 - start;
         targetEnd = space - start;
         contentLength = NO_LENGTH;
+        receivedMillis = Request.NOT_STAMPED;
         closes = http10;
         chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
     }
@@ -50,7 +53,7 @@ final class RequestHead {
         int to = Ascii.trimBlanks(bytes, from, end);
         if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-length")) {
             require(contentLength == NO_LENGTH && !chunked);
-            contentLength = length(bytes, from, to);
+            contentLength = number(bytes, from, to);
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "transfer-encoding")) {
             require(contentLength == NO_LENGTH && !chunked && !http10);
             if (!Ascii.equalsIgnoreCase(bytes, from, to, "chunked")) {
@@ -67,6 +70,10 @@ final class RequestHead {
             gzipped = Ascii.equalsIgnoreCase(bytes, from, to, "gzip")
                     || Ascii.equalsIgnoreCase(bytes, from, to, "x-gzip");
             unknownEncoding |= !gzipped && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "tamberlane-received")) {
+            int minus = Ascii.indexOf(bytes, from, to, '-');
+            receivedMillis =
+                    minus < 0 ? millis(bytes, from, to) : millis(bytes, from, minus) - millis(bytes, minus + 1, to);
         }
     }
 
@@ -77,14 +84,21 @@ final class RequestHead {
         return colon;
     }
 
-    private static long length(byte[] bytes, int from, int to) throws RefusedException {
+    /** Milliseconds, or seconds with three decimals. */
+    private static long millis(byte[] bytes, int from, int to) throws RefusedException {
+        return to - from > 4 && bytes[to - 4] == '.'
+                ? number(bytes, from, to - 4) * 1000 + number(bytes, to - 3, to)
+                : number(bytes, from, to);
+    }
+
+    private static long number(byte[] bytes, int from, int to) throws RefusedException {
         require(to > from);
-        long length = 0;
+        long number = 0;
         for (int i = from; i < to; i++) {
             require(bytes[i] >= '0' && bytes[i] <= '9');
-            length = Math.min(length * 10 + (bytes[i] - '0'), Integer.MAX_VALUE);
+            number = Math.min(number * 10 + (bytes[i] - '0'), LARGEST_NUMBER);
         }
-        return length;
+        return number;
     }
 
     /** Whether a comma-separated value has {@code item}, with a quality above zero if it has one. */
