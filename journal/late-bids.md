@@ -47,4 +47,22 @@ that arrived with the end of its handshake, behind the session ticket. It now fl
 **Partial sends.** What the socket does not take goes out through Netty, and the connection is closed if any is left at the
 deadline. Closing at once would be stricter, but would make a response larger than the socket's buffer unsendable.
 
+## The three late bids on starved hosts
+
+Three guarded bids had been late, by 1.7, 2.4 and 21 ms past `tmax`. We had guessed at paused virtual processors. The other suspects were the kernel's scheduler
+taking the processor between the timer's check and the send, and a request dated too new. Two runs on Linux 7.3 with `preempt=none` told them apart.
+
+| Run | Bids | Past the deadline |
+|---|---|---|
+| A real-time thread takes the request thread's processor 1,500 times for 25 ms; deadline 10 ms | 656,587 | 0. `perf` saw no switch inside a send |
+| No interference of ours, a load average of 40 to 60 on 32 cores; deadline 2 ms, to make small stalls show | 2,803,594 | 3, by 3.7, 5.8 and 6.2 ms |
+
+For the second run the bidder logged each send that began in time and returned late. Each of the three has such a line, at the same millisecond, with 3.8, 6.2 and 6.9 ms. So the
+requests were dated correctly, and the time went inside the send. `perf` recorded every context switch of that thread, and has none during those stalls: the guest believed
+that the thread was running. That leaves the host taking the virtual processor, or the guest spending milliseconds in interrupts, and the guest's steal time did rise. This shows the mechanism, but
+the three old runs left nothing to check it against. The log line stays, so the next one can be checked. It overstates: the other 168 lines were for bids that had left before the thread lost its processor.
+
+No margin closes the gap, since hosts have paused a processor for 134 ms. But a stall now has to be three times as long: bids stay 20 ms short of the deadline, on top of the 10 ms allowance.
+It costs only bids that have already waited 50 ms, and a queue is shed from 35. Short deadlines get no margin, as it would take most of their time.
+
 **What remains** is in [docs/bidder.md](../docs/bidder.md#deadlines).

@@ -45,7 +45,7 @@ final class HeldResponses implements AutoCloseable {
             long overrunNanos = System.nanoTime() - held.deadlineNanos;
             if (maybeSent && overrunNanos > STALL_NANOS) {
                 LOG.warn(
-                        "A bid may have left up to {} microseconds after its deadline: the thread stalled while sending it",
+                        "A bid may have left up to {} microseconds after its last moment: the thread stalled while sending it",
                         overrunNanos / 1000);
             }
             return maybeSent;

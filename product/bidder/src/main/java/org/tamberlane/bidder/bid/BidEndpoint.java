@@ -59,7 +59,7 @@ public final class BidEndpoint {
     private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
         long nowNanos = System.nanoTime();
         long deadlineNanos =
-                responder.arrivalNanos() + exchange.timeLimitNanos(auctioneer.tmaxMillis(exchange.auction()));
+                responder.arrivalNanos() + exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         if (nowNanos - deadlineNanos >= 0) {
             decline(Decline.DEADLINE, responder, meters);
             return;

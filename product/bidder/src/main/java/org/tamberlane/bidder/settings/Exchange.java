@@ -19,6 +19,8 @@ import org.tamberlane.node.config.ExchangeConfig;
 /** One exchange's settings, in the form that serving it needs. */
 public final class Exchange {
     private static final String BEARER = "Bearer ";
+    private static final long NEEDED_NANOS = 50_000_000;
+    private static final long STALL_MARGIN_NANOS = 20_000_000;
 
     private final ExchangeSettings auction;
     private final long allowanceNanos;
@@ -71,6 +73,15 @@ public final class Exchange {
     /** The time from a request's arrival to its deadline here. */
     public long timeLimitNanos(int tmaxMillis) {
         return tmaxMillis * 1_000_000L - allowanceNanos;
+    }
+
+    /**
+     * The time from a request's arrival to the last moment at which its bid is sent. It stops short of the deadline where
+     * there is time to spare, since no check can stop a send in which the processor stalls.
+     */
+    public long biddingTimeNanos(int tmaxMillis) {
+        long limitNanos = timeLimitNanos(tmaxMillis);
+        return limitNanos - Math.clamp(limitNanos - NEEDED_NANOS, 0, STALL_MARGIN_NANOS);
     }
 
     /** Whether this, from a URL, is one of the exchange's keys. */

@@ -150,7 +150,15 @@ class RouterTest {
 
         var old = new Client();
         old.arrivalNanos = money.wallet().permit().untilNanos() - 60_000 * MILLIS;
-        assertThat(post(URL, "", BODY, old).deadlineNanos).isEqualTo(old.arrivalNanos + (60_000 - 10) * MILLIS);
+        assertThat(post(URL, "", BODY, old).deadlineNanos).isEqualTo(old.arrivalNanos + (60_000 - 10 - 20) * MILLIS);
+    }
+
+    @Test
+    void stopsShortOfTheDeadlineOnlyWhereThereIsTimeToSpare() {
+        Exchange exchange = settings("key").exchangesByName().get("x");
+        assertThat(exchange.biddingTimeNanos(20)).isEqualTo(10 * MILLIS);
+        assertThat(exchange.biddingTimeNanos(70)).isEqualTo(50 * MILLIS);
+        assertThat(exchange.biddingTimeNanos(120)).isEqualTo(90 * MILLIS);
     }
 
     @Test
