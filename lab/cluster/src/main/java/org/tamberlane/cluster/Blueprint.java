@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.Durations;
@@ -68,8 +69,8 @@ final class Blueprint {
         Credentials.createMissing(FleetConfig.read(dir.resolve(FLEET_FILE)));
         Credentials.createForLoopback(
                 FleetConfig.read(dir.resolve(FLEET_FILE)),
-                dir.resolve("secrets/node.pem"),
-                dir.resolve("secrets/node.key"));
+                dir.resolve(LocalHttps.CERT_FILE),
+                dir.resolve(LocalHttps.KEY_FILE));
         blueprint.plan().write(dir);
         return blueprint.clusterFile(FleetConfig.read(dir.resolve(FLEET_FILE)));
     }
@@ -86,12 +87,14 @@ final class Blueprint {
                 entry("--rtt", spec.rtt().toString()),
                 entry("--win-window", Durations.format(spec.winWindow())),
                 entry("--horizon", Durations.format(spec.horizon())),
-                entry(
-                        "--exchanges",
-                        spec.exchanges() == null
-                                ? ""
-                                : spec.exchanges().toAbsolutePath().normalize().toString()),
+                entry("--exchanges", absolute(spec.exchanges())),
+                entry(OtherBuild.OPTION, absolute(spec.servers())),
+                entry("--https", spec.https() ? "true" : ""),
                 entry("--states-gdpr", spec.statesGdpr() ? "true" : ""));
+    }
+
+    private static String absolute(@Nullable Path path) {
+        return path == null ? "" : path.toAbsolutePath().normalize().toString();
     }
 
     private void place(Role role, int region, int number) {
@@ -210,7 +213,7 @@ final class Blueprint {
                         place.role() == Role.BIDDER ? bidUrls(fleet, place.servicePort()) : null))
                 .toList();
         String token = fleet.adminTokens().getFirst().secret().text();
-        return new ClusterFile(token, LEASE_SECONDS, spec.winWindow().toSeconds(), nodes);
+        return new ClusterFile(token, LEASE_SECONDS, spec.winWindow().toSeconds(), null, nodes);
     }
 
     private static Map<String, String> bidUrls(FleetConfig fleet, int port) {

@@ -51,10 +51,11 @@ public final class ClusterCommand implements Subcommand {
                 The admin API is at %s, and its token is in %s.
                 Ask for a bid (the answer is 204 until a campaign matches):
 
-                curl -si '%s' -H 'Content-Type: application/json' -d '%s'
+                curl -si %s'%s' -H 'Content-Type: application/json' -d '%s'
                 """,
                         file.withRole("ledger").getFirst().adminUrl(),
                         cluster.dir().resolve(ClusterFile.NAME),
+                        file.caFile() == null ? "" : "--cacert '" + file.caFile() + "' ",
                         bidUrls.get("default"),
                         SAMPLE_REQUEST);
     }

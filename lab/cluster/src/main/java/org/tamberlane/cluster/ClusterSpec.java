@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
  *
  * @param exchanges a file of exchanges to add to the two built-in ones
  * @param statesGdpr whether the built-in exchanges have {@code states_gdpr} set
+ * @param https whether the bidders speak HTTPS
+ * @param servers another build, whose nodes run in place of this one's
  * @param javaOptions further JVM options, separated by spaces
  */
 public record ClusterSpec(
@@ -30,6 +32,8 @@ public record ClusterSpec(
         Duration horizon,
         @Nullable Path exchanges,
         boolean statesGdpr,
+        boolean https,
+        @Nullable Path servers,
         Map<Role, String> javaOptions) {
 
     private static final List<String> REGION_NAMES =
@@ -111,6 +115,17 @@ public record ClusterSpec(
                 description = "Sets states_gdpr on the built-in exchanges, as the load generator's requests need.")
         private boolean statesGdpr;
 
+        @Option(
+                names = "--https",
+                description = "Bidders speak HTTPS, with a certificate from the cluster's own authority.")
+        private boolean https;
+
+        @Option(
+                names = "--servers",
+                paramLabel = "DIR",
+                description = "Runs the nodes of another checkout or unpacked release.")
+        private @Nullable Path servers;
+
         private final Map<Role, String> javaOptions = new EnumMap<>(Role.class);
 
         public Builder regions(int regions) {
@@ -168,6 +183,16 @@ public record ClusterSpec(
             return this;
         }
 
+        public Builder https(boolean https) {
+            this.https = https;
+            return this;
+        }
+
+        public Builder servers(@Nullable Path servers) {
+            this.servers = servers;
+            return this;
+        }
+
         public Builder javaOptions(Role role, String options) {
             javaOptions.put(role, options);
             return this;
@@ -186,6 +211,8 @@ public record ClusterSpec(
                     horizon,
                     exchanges,
                     statesGdpr,
+                    https,
+                    servers,
                     Map.copyOf(javaOptions));
         }
     }

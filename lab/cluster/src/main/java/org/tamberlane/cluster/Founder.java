@@ -31,11 +31,9 @@ final class Founder {
                 throw new UserError(dir + " has a " + Blueprint.FLEET_FILE + " of its own; choose another --dir");
             }
             Files.write(dir.resolve("cluster.lock"), new byte[0]);
-            ClusterFile file = Blueprint.write(dir, spec);
-            for (ClusterFile.Node ledger : file.withRole("ledger")) {
-                initLedger(dir.resolve(Blueprint.FLEET_FILE), ledger.name());
-            }
-            file.write(dir);
+            Path servers = spec.servers();
+            ClusterFile file = servers == null ? foundOwn(dir, spec) : new OtherBuild(servers).found(dir, spec);
+            (spec.https() ? LocalHttps.enable(dir, file) : file).write(dir);
         } catch (IOException e) {
             throw new UserError("cannot make a cluster in " + folder + ": " + e, e);
         }
@@ -47,6 +45,14 @@ final class Founder {
         if (Stream.of(Role.values()).noneMatch(role -> Files.exists(fleet.tls().certFile(role)))) {
             Credentials.createMissing(fleet);
         }
+    }
+
+    private static ClusterFile foundOwn(Path dir, ClusterSpec spec) throws IOException {
+        ClusterFile file = Blueprint.write(dir, spec);
+        for (ClusterFile.Node ledger : file.withRole("ledger")) {
+            initLedger(dir.resolve(Blueprint.FLEET_FILE), ledger.name());
+        }
+        return file;
     }
 
     private static void initLedger(Path fleetFile, String name) {

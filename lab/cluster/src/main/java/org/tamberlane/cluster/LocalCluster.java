@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
 
@@ -106,11 +107,14 @@ public final class LocalCluster implements AutoCloseable {
                     + launchOf(node).javaOptions();
             Map<String, String> withVariables = new HashMap<>(environment);
             withVariables.putAll(variables);
-            long pid = Processes.start(argumentsOf(node), javaOptions, withVariables, logOf(name));
+            long pid = OtherBuild.of(plan)
+                    .map(other -> Processes.start(
+                            other.launcher(), argumentsOf(node), javaOptions, withVariables, logOf(name)))
+                    .orElseGet(() -> Processes.start(argumentsOf(node), javaOptions, withVariables, logOf(name)));
             List<ClusterFile.Node> nodes = file.nodes().stream()
                     .map(each -> each.equals(node) ? node.withPid(pid) : each)
                     .toList();
-            new ClusterFile(file.adminToken(), file.leaseSeconds(), file.winWindowSeconds(), nodes).write(dir);
+            file.withNodes(nodes).write(dir);
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -179,6 +183,14 @@ public final class LocalCluster implements AutoCloseable {
 
     public void heal() {
         relay.heal();
+    }
+
+    /** The bytes that have passed along each route that is in use, both ways together, since the cluster started. */
+    public Map<Route, Long> traffic() {
+        Map<Integer, Long> byPort = relay.traffic();
+        return plan.routes().stream()
+                .filter(route -> byPort.containsKey(route.port()))
+                .collect(Collectors.toMap(route -> route, route -> byPort.getOrDefault(route.port(), 0L)));
     }
 
     /** What the present cuts keep from a node, as the end of its line in {@code cluster status}. */

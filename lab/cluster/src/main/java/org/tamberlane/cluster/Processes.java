@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,8 @@ import org.tamberlane.command.UserError;
 
 /** Starts, finds and signals {@code tamberlane} processes that outlive this one. */
 final class Processes {
+    static final String CLASSPATH = "TAMBERLANE_CLASSPATH";
+
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -25,12 +28,20 @@ final class Processes {
 
     /** Runs the launcher on this process's own JDK and classes, and returns the pid. */
     static long start(List<String> arguments, String javaOptions, Map<String, String> variables, Path log) {
+        var own = new HashMap<>(variables);
+        own.putIfAbsent(CLASSPATH, System.getProperty("java.class.path"));
+        return start(launcher(), arguments, javaOptions, own, log);
+    }
+
+    /** Runs a launcher on this process's JDK, and on its own classes unless the variables name others. */
+    static long start(
+            Path launcher, List<String> arguments, String javaOptions, Map<String, String> variables, Path log) {
         List<String> command = new ArrayList<>();
         if (Files.isExecutable(SETSID)) {
             // In its own session, a node survives the terminal that started it.
             command.add(SETSID.toString());
         }
-        command.add(launcher().toString());
+        command.add(launcher.toString());
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
@@ -38,7 +49,7 @@ final class Processes {
                 .redirectOutput(Redirect.appendTo(log.toFile()));
         Map<String, String> environment = builder.environment();
         environment.put("JAVA_HOME", System.getProperty("java.home"));
-        environment.put("TAMBERLANE_CLASSPATH", System.getProperty("java.class.path"));
+        environment.remove(CLASSPATH);
         environment.putAll(variables);
         environment.merge("TAMBERLANE_JAVA_OPTS", javaOptions, (users, ours) -> ours + " " + users);
         try {

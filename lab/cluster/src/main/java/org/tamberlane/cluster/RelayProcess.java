@@ -61,6 +61,10 @@ final class RelayProcess {
         runningControl().heal();
     }
 
+    Map<Integer, Long> traffic() {
+        return runningControl().traffic();
+    }
+
     Set<Cut> cuts() {
         return isRunning() ? control.cuts() : Set.of();
     }

@@ -45,7 +45,7 @@ public final class AdminOptions {
     @Option(
             names = "--ca-file",
             paramLabel = "FILE",
-            description = "PEM certificates to trust for an https --url, in place of the system's.")
+            description = "PEM certificates to trust for https URLs, in place of the system's.")
     private @Nullable Path caFile;
 
     /** The admin URLs to try, in order. Any of them serves every call. */
@@ -108,6 +108,10 @@ public final class AdminOptions {
         } catch (IOException | GeneralSecurityException e) {
             throw new UserError("cannot read --ca-file " + caFile + " as PEM certificates", e);
         }
+    }
+
+    public @Nullable Path caFile() {
+        return caFile;
     }
 
     public ClusterDir dir() {

@@ -13,8 +13,17 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** {@code DIR/cluster.json}: how tools and scripts find the nodes of a local cluster. */
-public record ClusterFile(String adminToken, long leaseSeconds, long winWindowSeconds, List<Node> nodes) {
+/**
+ * {@code DIR/cluster.json}: how tools and scripts find the nodes of a local cluster.
+ *
+ * @param caFile the certificate to trust, if the bidders speak HTTPS
+ */
+public record ClusterFile(
+        String adminToken,
+        long leaseSeconds,
+        long winWindowSeconds,
+        @Nullable String caFile,
+        List<Node> nodes) {
     public static final String NAME = "cluster.json";
 
     private static final ObjectMapper JSON = new ObjectMapper()
@@ -73,6 +82,10 @@ public record ClusterFile(String adminToken, long leaseSeconds, long winWindowSe
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    public ClusterFile withNodes(List<Node> others) {
+        return new ClusterFile(adminToken, leaseSeconds, winWindowSeconds, caFile, others);
     }
 
     public List<Node> withRole(String role) {

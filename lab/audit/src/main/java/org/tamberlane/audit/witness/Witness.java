@@ -80,6 +80,17 @@ public final class Witness implements AutoCloseable {
                 "{\"bid_cpm\": \"" + BigDecimal.valueOf(nanoUsdPerImpression, 6).toPlainString() + "\"}");
     }
 
+    /** One bulk edit, which is tried once. */
+    public void setBidCpms(Map<String, Long> nanoUsdPerImpression) throws IOException {
+        var lines = new StringBuilder();
+        nanoUsdPerImpression.forEach((campaign, price) -> {
+            events.add(new Event.Price(campaign, price));
+            lines.append("{\"id\": \"" + campaign + "\", \"bid_cpm\": \""
+                    + BigDecimal.valueOf(price, 6).toPlainString() + "\"}\n");
+        });
+        admin.patchAll(lines.toString());
+    }
+
     /** Call just before injecting a fault. Run the result once it is mended; otherwise it counts as lasting for good. */
     public Runnable fault(Fault.Kind kind, Fault.Scope scope, String target) {
         Fault begun = new Fault(kind, scope, target, now(), Event.NEVER);

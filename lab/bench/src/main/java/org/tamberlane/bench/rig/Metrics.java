@@ -15,12 +15,18 @@ public final class Metrics {
 
     /** The sum of a metric's samples, over all labels. */
     public static double sum(ClusterFile.Node node, String name) throws IOException {
+        return sum(node, name, "");
+    }
+
+    /** The sum of those that have a label such as {@code reason="overload"}. */
+    public static double sum(ClusterFile.Node node, String name, String label) throws IOException {
         URLConnection connection = URI.create(node.url() + "/metrics").toURL().openConnection();
         connection.setReadTimeout(PATIENCE_MILLIS);
         try (InputStream body = connection.getInputStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+                    .filter(line -> line.contains(label))
                     .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                     .sum();
         }

@@ -1,6 +1,7 @@
 package org.tamberlane.bench.rig;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +81,20 @@ public final class Rig {
             }
         }
         throw new UserError("no shard had a leader");
+    }
+
+    /** The size of the win log on one ledger node, over all shards. */
+    public long winLogBytes() throws IOException {
+        Path data = Path.of(cluster.file().withRole("ledger").getFirst().dataDir());
+        long bytes = 0;
+        try (DirectoryStream<Path> shards = Files.newDirectoryStream(data, "wins-*")) {
+            for (Path shard : shards) {
+                try (Stream<Path> files = Files.list(shard)) {
+                    bytes += files.mapToLong(file -> file.toFile().length()).sum();
+                }
+            }
+        }
+        return bytes;
     }
 
     public Witness witness() {

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bench.rig.Console;
@@ -93,7 +92,7 @@ public final class Bench {
     /** Requests go to the first bidder alone; the others still take notices. */
     List<Target> oneBidder() {
         var targets = new ArrayList<>(Target.of(rig.cluster().file()));
-        targets.subList(1, targets.size()).replaceAll(other -> new Target(other.bidder(), other.address(), Map.of()));
+        targets.subList(1, targets.size()).replaceAll(Target::forNoticesOnly);
         return targets;
     }
 
@@ -135,7 +134,8 @@ public final class Bench {
     record Course(List<Phase> phases, int from) {}
 
     private Plan plan(WorkloadSpec spec, List<Target> targets, List<Phase> phases) {
-        return new Plan(spec, targets, rig.record(), phases)
+        return options.wire
+                .applyTo(new Plan(spec, targets, rig.record(), phases))
                 .connections(options.connections)
                 .pipelineLosses();
     }

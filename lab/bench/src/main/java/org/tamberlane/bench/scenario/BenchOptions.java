@@ -1,5 +1,6 @@
 package org.tamberlane.bench.scenario;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import org.tamberlane.bench.outage.Cuts;
 import org.tamberlane.bench.outage.Faults;
 import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.cli.WireOptions;
 import org.tamberlane.exchange.cli.WorkloadOptions;
 import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.workload.WorkloadSpec;
@@ -30,6 +32,7 @@ public final class BenchOptions {
         SCENARIOS.put("latency", new Latency());
         SCENARIOS.put("step", new LoadStep());
         SCENARIOS.put("overload", new Overload());
+        SCENARIOS.put("overload-limit", new OverloadLimit());
         SCENARIOS.put("leader-kill", new LeaderLoss(Fault.Kind.KILL));
         SCENARIOS.put("leader-freeze", new LeaderLoss(Fault.Kind.FREEZE));
         SCENARIOS.put("wins", new WinStorm());
@@ -62,6 +65,9 @@ public final class BenchOptions {
 
     @Mixin
     private WorkloadOptions workload;
+
+    @Mixin
+    WireOptions wire;
 
     @Option(
             names = "--rate",
@@ -119,6 +125,12 @@ public final class BenchOptions {
             description = "Further JVM options for a role's nodes, such as a profiler's.")
     private Map<Role, String> javaOptions = new LinkedHashMap<>();
 
+    @Option(
+            names = "--servers",
+            paramLabel = "DIR",
+            description = "Measures the nodes of another checkout or unpacked release.")
+    private @Nullable Path servers;
+
     static final class Names implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
@@ -135,6 +147,7 @@ public final class BenchOptions {
             throw new UserError(
                     "--duration must be at least 1s, and --rate, --capacity, --share, --runs and --connections above 0");
         }
+        wire.check();
         var chosen = new LinkedHashMap<String, Scenario>();
         for (String name : scenarioNames) {
             Scenario named = SCENARIOS.get(name);
@@ -162,8 +175,12 @@ public final class BenchOptions {
     }
 
     public ClusterSpec cluster() {
-        ClusterSpec.Builder cluster =
-                ClusterSpec.builder().statesGdpr().winWindow(winWindow).bidders(bidders);
+        ClusterSpec.Builder cluster = ClusterSpec.builder()
+                .statesGdpr()
+                .winWindow(winWindow)
+                .bidders(bidders)
+                .https(wire.https())
+                .servers(servers);
         if (bidderThreads != null) {
             cluster.bidderThreads(bidderThreads);
         }

@@ -32,6 +32,15 @@ final class Figures {
         console.keep(prefix + "late", tally.missedShare());
     }
 
+    static void printWorstSecond(Trial trial, int from, int to, int limitMillis, Console console) {
+        double worst = trial.seconds(from, to).stream()
+                .mapToDouble(second -> second.answerMillis(99))
+                .max()
+                .orElseThrow();
+        console.check("Worst second's p99", worst <= limitMillis, "%.2f ms (at most %d)", worst, limitMillis);
+        console.keep("worst_p99", worst);
+    }
+
     static void printLoad(Trial trial, int from, int to, Console console) {
         Tally tally = trial.series().between(from, to);
         int seconds = to - from;

@@ -46,8 +46,9 @@ final class FreshBidder implements Scenario {
             console.check(
                     "First second",
                     first.answerMillis(99) < 15 && first.missedShare() < 0.001,
-                    "%s; %.1f%% bid on",
+                    "%s, slowest %.1f ms; %.1f%% bid on",
                     first.latencies(),
+                    first.answerMillis(100),
                     100 * first.share(REQUESTS_BID_ON, REQUESTS));
             console.figure("Without a restart", "%s", control.latencies());
             console.keep("control_p99", control.answerMillis(99));
@@ -60,6 +61,7 @@ final class FreshBidder implements Scenario {
             console.keep("ready_s", readySeconds);
             console.keep("ready_mb", (double) readyMegabytes);
             console.keep("loaded_mb", (double) loadedMegabytes);
+            console.keep("first_max", first.answerMillis(100));
             console.keep("first_p99", first.answerMillis(99));
         });
     }

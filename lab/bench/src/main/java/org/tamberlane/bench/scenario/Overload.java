@@ -24,7 +24,7 @@ final class Overload implements Scenario {
     private static final int AFTER = 4 * SECONDS;
 
     /** Few connections would hold the load back in the generator, out of the bidder's sight. */
-    private static final int LEAST_CONNECTIONS = 5_000;
+    static final int LEAST_CONNECTIONS = 5_000;
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {

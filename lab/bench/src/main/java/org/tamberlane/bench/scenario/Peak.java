@@ -12,11 +12,11 @@ final class Peak implements Scenario {
         double highest = new Capacity(bench, bench.targets(), bench.options().connections)
                 .from(bench.options().rate());
         bench.peakFound(SHARE_OF_HIGHEST * highest);
-        Steady.Runs runs = Steady.Runs.play(bench);
-        return runs.findings(_ -> {
+        SteadyRun run = SteadyRun.play(bench);
+        return run.findings(_ -> {
             bench.console().figure("Highest rate carried", "%,.0f requests a second", highest);
             bench.console().keep("highest_rate", highest);
-            runs.printSpeed(bench.console());
+            run.printSpeed(bench.console());
         });
     }
 }

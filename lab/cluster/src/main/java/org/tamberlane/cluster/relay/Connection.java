@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,7 +21,7 @@ final class Connection {
     private final Delay homeward;
     private boolean dialled;
 
-    Connection(Channel client, Route route, Predicate<Cut> inForce, Consumer<Connection> onEnd) {
+    Connection(Channel client, Route route, Predicate<Cut> inForce, LongAdder bytes, Consumer<Connection> onEnd) {
         this.client = client;
         this.route = route;
         Cut there = new Cut(route.from(), route.to());
@@ -30,8 +31,8 @@ final class Connection {
         this.isCutEitherWay = () -> isCutOutward.getAsBoolean() || isCutHomeward.getAsBoolean();
         this.onEnd = onEnd;
         long oneWayNanos = TimeUnit.MILLISECONDS.toNanos(route.roundTripMillis()) / 2;
-        outward = new Delay(client.eventLoop(), oneWayNanos, isCutOutward, isCutHomeward);
-        homeward = new Delay(client.eventLoop(), oneWayNanos, isCutHomeward, isCutOutward);
+        outward = new Delay(client.eventLoop(), oneWayNanos, isCutOutward, isCutHomeward, bytes);
+        homeward = new Delay(client.eventLoop(), oneWayNanos, isCutHomeward, isCutOutward, bytes);
         client.pipeline().addLast(outward);
         homeward.deliverTo(client);
         client.closeFuture().addListener(_ -> {

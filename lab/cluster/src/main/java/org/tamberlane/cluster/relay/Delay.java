@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class Delay extends ChannelInboundHandlerAdapter {
     private final long delayNanos;
     private final BooleanSupplier isCut;
     private final BooleanSupplier isWayBackCut;
+    private final LongAdder bytesRead;
     private final Queue<Piece> pieces = new ArrayDeque<>();
     private @Nullable Channel destination;
     private long bytesOnTheWay;
@@ -35,7 +37,8 @@ final class Delay extends ChannelInboundHandlerAdapter {
     private boolean timerSet;
     private Runnable resumeReading = () -> {};
 
-    Delay(EventLoop loop, long delayNanos, BooleanSupplier isCut, BooleanSupplier isWayBackCut) {
+    Delay(EventLoop loop, long delayNanos, BooleanSupplier isCut, BooleanSupplier isWayBackCut, LongAdder bytesRead) {
+        this.bytesRead = bytesRead;
         this.loop = loop;
         this.delayNanos = delayNanos;
         this.isCut = isCut;
@@ -52,6 +55,7 @@ final class Delay extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         bytesOnTheWay += bytes.readableBytes();
+        bytesRead.add(bytes.readableBytes());
         if (bytesOnTheWay > WINDOW_BYTES) {
             context.channel().config().setAutoRead(false);
         }

@@ -11,8 +11,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.tamberlane.command.UserError;
 
 /**
@@ -22,6 +26,7 @@ import org.tamberlane.command.UserError;
 public final class Relay implements AutoCloseable {
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final Set<Connection> connections = new HashSet<>();
+    private final Map<Integer, LongAdder> bytesByPort = new ConcurrentHashMap<>();
     private volatile Set<Cut> cuts = Set.of();
 
     public Relay(List<Route> routes) {
@@ -30,6 +35,13 @@ public final class Relay implements AutoCloseable {
 
     public Set<Cut> cuts() {
         return cuts;
+    }
+
+    /** The bytes read from both ends of each route that has been used, by its port. */
+    public Map<Integer, Long> traffic() {
+        return bytesByPort.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, port -> port.getValue().sum()));
     }
 
     /** These, and no others, are in force once this returns. */
@@ -48,7 +60,9 @@ public final class Relay implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel client) {
-                        connections.add(new Connection(client, route, cut -> cuts.contains(cut), connections::remove));
+                        LongAdder bytes = bytesByPort.computeIfAbsent(route.port(), _ -> new LongAdder());
+                        connections.add(
+                                new Connection(client, route, cut -> cuts.contains(cut), bytes, connections::remove));
                     }
                 })
                 .bind(InetAddress.getLoopbackAddress(), route.port())

@@ -6,19 +6,26 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
 
-/** Both ends of the relay's control port. Each connection carries one order, and gets back the cuts now in force. */
+/** Both ends of the relay's control port. Each connection carries one order, and gets back the cuts now in force, or the traffic. */
 public record RelayControl(int port) {
     private static final Logger LOG = LoggerFactory.getLogger(RelayControl.class);
     private static final int TIMEOUT_MILLIS = 10_000;
     private static final String CUT = "cut";
     private static final String HEAL = "heal";
     private static final String STATUS = "status";
+    private static final String TRAFFIC = "traffic";
+
+    private interface Reply<T> {
+        T read(DataInputStream in) throws IOException;
+    }
 
     public void cut(Set<Cut> more) {
         order(CUT, more);
@@ -30,6 +37,17 @@ public record RelayControl(int port) {
 
     public Set<Cut> cuts() {
         return order(STATUS, Set.of());
+    }
+
+    /** As {@link Relay#traffic}. */
+    public Map<Integer, Long> traffic() {
+        return order(TRAFFIC, Set.of(), in -> {
+            Map<Integer, Long> bytesByPort = new HashMap<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                bytesByPort.put(in.readInt(), in.readLong());
+            }
+            return bytesByPort;
+        });
     }
 
     public boolean answers() {
@@ -48,8 +66,15 @@ public record RelayControl(int port) {
                 try (Socket socket = server.accept()) {
                     socket.setSoTimeout(TIMEOUT_MILLIS);
                     var in = new DataInputStream(socket.getInputStream());
-                    obey(relay, in.readUTF(), read(in));
-                    write(new DataOutputStream(socket.getOutputStream()), relay.cuts());
+                    var out = new DataOutputStream(socket.getOutputStream());
+                    String order = in.readUTF();
+                    Set<Cut> more = read(in);
+                    if (order.equals(TRAFFIC)) {
+                        write(out, relay.traffic());
+                    } else {
+                        obey(relay, order, more);
+                        write(out, relay.cuts());
+                    }
                 } catch (IOException e) {
                     LOG.warn("An order broke off: {}", e.toString());
                 }
@@ -74,6 +99,14 @@ public record RelayControl(int port) {
         }
     }
 
+    private static void write(DataOutputStream out, Map<Integer, Long> bytesByPort) throws IOException {
+        out.writeInt(bytesByPort.size());
+        for (Map.Entry<Integer, Long> port : bytesByPort.entrySet()) {
+            out.writeInt(port.getKey());
+            out.writeLong(port.getValue());
+        }
+    }
+
     private static Set<Cut> read(DataInputStream in) throws IOException {
         Set<Cut> cuts = new HashSet<>();
         for (int left = in.readInt(); left > 0; left--) {
@@ -83,12 +116,16 @@ public record RelayControl(int port) {
     }
 
     private Set<Cut> order(String order, Set<Cut> cuts) {
+        return order(order, cuts, RelayControl::read);
+    }
+
+    private <T> T order(String order, Set<Cut> cuts, Reply<T> reply) {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.setSoTimeout(TIMEOUT_MILLIS);
             var out = new DataOutputStream(socket.getOutputStream());
             out.writeUTF(order);
             write(out, cuts);
-            return read(new DataInputStream(socket.getInputStream()));
+            return reply.read(new DataInputStream(socket.getInputStream()));
         } catch (IOException e) {
             throw new UserError("the relay between regions does not answer on port " + port, e);
         }

@@ -104,7 +104,10 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             description = "How long to keep retrying notices at the end. Default: ${DEFAULT-VALUE}")
     private Duration drain;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 20,000 requests a second.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Default: one for each 20,000 plain requests a second, and more for TLS and gzip.")
     private @Nullable Integer threads;
 
     @Option(
@@ -127,6 +130,9 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
 
     @Mixin
     private WorkloadOptions workloadOptions;
+
+    @Mixin
+    private WireOptions wireOptions;
 
     @Mixin
     private TargetOptions targetOptions;
@@ -158,9 +164,9 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
     private Plan plan(WorkloadSpec spec) {
         var phases = new ArrayList<>(List.of(Phase.of(rate, duration)));
         laterPhases.forEach(text -> phases.add(Phase.parse(text)));
-        List<Target> named = targetOptions.targets();
-        Plan plan = new Plan(
-                        spec, named.isEmpty() ? Target.of(adminOptions.dir().read()) : named, record, phases)
+        wireOptions.check();
+        Plan plan = wireOptions
+                .applyTo(new Plan(spec, targets(), record, phases))
                 .connections(connections)
                 .noticeConnections(noticeConnections, noticePipeline)
                 .drain(drain);
@@ -171,6 +177,19 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             plan.generator(generator);
         }
         return origin == null ? plan : plan.origin(origin);
+    }
+
+    /** Each bidder's URL says whether it speaks TLS, so {@code --https} has only to insist. */
+    private List<Target> targets() {
+        List<Target> named = targetOptions.targets(adminOptions.caFile());
+        List<Target> targets = named.isEmpty() ? Target.of(adminOptions.dir().read()) : named;
+        if (wireOptions.https() && targets.stream().anyMatch(target -> target.tls() == null)) {
+            throw new UserError(
+                    named.isEmpty()
+                            ? "--https needs a cluster that was made with `cluster up --https`"
+                            : "--https needs every --bid-url and --notice-url to start with https://");
+        }
+        return targets;
     }
 
     private void prepareCampaigns(WorkloadSpec spec, PrintWriter out) throws IOException, InterruptedException {

@@ -1,11 +1,14 @@
 package org.tamberlane.exchange.cli;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.net.TlsClient;
 import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.record.Bidder;
 import picocli.CommandLine.Option;
@@ -26,7 +29,7 @@ final class TargetOptions {
     private List<String> noticeUrls = new ArrayList<>();
 
     /** Empty if no bid URL was given. */
-    List<Target> targets() {
+    List<Target> targets(@Nullable Path caFile) {
         if (bidUrls.isEmpty() && !noticeUrls.isEmpty()) {
             throw new UserError("--notice-url goes with --bid-url");
         }
@@ -38,9 +41,13 @@ final class TargetOptions {
                     .put(path.substring(path.lastIndexOf('/') + 1), url(option));
         }
         var targets = new LinkedHashMap<Bidder, Target>();
-        urlsByBidder.forEach((bidder, urls) -> targets.put(bidder, Target.of(bidder, urls)));
+        urlsByBidder.forEach(
+                (bidder, urls) -> targets.put(bidder, Target.of(bidder, urls, () -> new TlsClient(caFile))));
         for (String option : noticeUrls) {
-            targets.putIfAbsent(bidder(option), new Target(bidder(option), Target.address(url(option)), Map.of()));
+            targets.putIfAbsent(
+                    bidder(option),
+                    Target.of(bidder(option), Map.of("", url(option)), () -> new TlsClient(caFile))
+                            .forNoticesOnly());
         }
         return List.copyOf(targets.values());
     }

@@ -12,7 +12,7 @@ public abstract class Call {
 
     protected abstract void write(Text request);
 
-    protected abstract void answered(int status, byte[] bytes, int bodyStart, int bodyEnd, long kernelMicros);
+    protected abstract void answered(ResponseHead head, byte[] bytes, long kernelMicros);
 
     /** The status is one of the constants of {@link org.tamberlane.exchange.record.Event}. */
     protected abstract void failed(int status, long nowMicros);

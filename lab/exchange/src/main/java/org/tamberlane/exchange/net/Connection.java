@@ -3,6 +3,10 @@ package org.tamberlane.exchange.net;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.record.Event;
 
 /** One keep-alive connection of a {@link Pool}, which pairs responses with the calls sent on it. */
@@ -15,17 +19,21 @@ final class Connection implements Sockets.Listener {
     private final Sockets sockets;
     private final ArrayDeque<Call> awaited = new ArrayDeque<>(2);
     private final long openedMicros = WallClock.micros();
+    private final InetSocketAddress address;
+    private final @Nullable TlsSession tls;
     private byte[] unread = NOTHING;
     private int fd;
     private boolean established;
     private int failure = Event.BROKEN;
 
-    Connection(Pool pool, Sockets sockets) {
+    Connection(Pool pool, Sockets sockets, InetSocketAddress address, @Nullable TlsClient trust) {
+        this.address = address;
+        this.tls = trust == null ? null : new TlsSession(trust.newEngine(address));
         this.pool = pool;
         this.sockets = sockets;
     }
 
-    boolean open(InetSocketAddress address) {
+    boolean open() {
         fd = sockets.connect(address, this);
         return fd >= 0;
     }
@@ -38,8 +46,9 @@ final class Connection implements Sockets.Listener {
     boolean send(Call call, Text request) {
         call.write(request.clear());
         awaited.add(call);
+        Text bytes = seal(request);
         call.sentMicros = WallClock.micros();
-        boolean sent = sockets.send(fd, request.bytes(), request.length());
+        boolean sent = bytes != null && sockets.send(fd, bytes.bytes(), bytes.length());
         call.writtenMicros = WallClock.micros();
         if (!sent) {
             close(Event.BROKEN);
@@ -61,12 +70,62 @@ final class Connection implements Sockets.Listener {
 
     @Override
     public void connected() {
+        if (tls == null) {
+            establish();
+        } else {
+            received(NOTHING, 0, 0);
+        }
+    }
+
+    @Override
+    public void received(byte[] bytes, int length, long kernelMicros) {
+        if (tls == null) {
+            read(bytes, length, kernelMicros);
+            return;
+        }
+        try {
+            Text plain = tls.open(bytes, length);
+            if (established) {
+                read(plain.bytes(), plain.length(), kernelMicros);
+            } else {
+                shakeHands(tls);
+            }
+        } catch (SSLException e) {
+            if (!established) {
+                throw new UserError(
+                        "no TLS with " + address.getHostString() + ":" + address.getPort() + ": "
+                                + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                                + "; is it an HTTPS address, and does it need --ca-file?",
+                        e);
+            }
+            close(Event.UNREADABLE);
+        }
+    }
+
+    private void shakeHands(TlsSession session) throws SSLException {
+        Text next = session.handshake();
+        if (!sockets.send(fd, next.bytes(), next.length())) {
+            close(Event.BROKEN);
+        } else if (session.isEstablished()) {
+            establish();
+        }
+    }
+
+    private void establish() {
         established = true;
         pool.connected(this);
     }
 
-    @Override
-    public void received(byte[] fresh, int freshLength, long kernelMicros) {
+    /** Null once the peer has ended the session. */
+    private @Nullable Text seal(Text request) {
+        try {
+            return tls == null ? request : tls.seal(request.bytes(), request.length());
+        } catch (SSLException ended) {
+            return null;
+        }
+    }
+
+    private void read(byte[] fresh, int freshLength, long kernelMicros) {
         byte[] bytes = fresh;
         int length = unread.length + freshLength;
         if (unread.length > 0) {
@@ -89,7 +148,7 @@ final class Connection implements Sockets.Listener {
                 // at any time since the last poll. Only the wait until that poll is certain.
                 call.writtenMicros = kernelMicros - Math.max(0, sockets.drainedMicros() - call.writtenMicros);
             }
-            call.answered(head.status(), bytes, head.bodyStart(), head.bodyEnd(), kernelMicros);
+            call.answered(head, bytes, kernelMicros);
             pool.answered(this);
             position = head.bodyEnd();
         }
@@ -98,6 +157,9 @@ final class Connection implements Sockets.Listener {
 
     @Override
     public void closed() {
+        if (tls != null) {
+            tls.close();
+        }
         pool.closed(this, established);
         long nowMicros = WallClock.micros();
         awaited.forEach(call -> call.failed(failure, nowMicros));

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.exchange.record.Event;
 
 /**
@@ -18,6 +19,7 @@ public final class Pool {
 
     private final Sockets sockets;
     private final InetSocketAddress address;
+    private final @Nullable TlsClient tls;
     private final Limits limits;
     private final Text request = new Text();
     private final SequencedSet<Connection> all = new LinkedHashSet<>();
@@ -36,7 +38,9 @@ public final class Pool {
      */
     public record Limits(int standing, int most, int depth, long answerPatienceMicros) {}
 
-    public Pool(Sockets sockets, InetSocketAddress address, Limits limits) {
+    /** Without {@code tls}, it speaks plain HTTP. */
+    public Pool(Sockets sockets, InetSocketAddress address, @Nullable TlsClient tls, Limits limits) {
+        this.tls = tls;
         this.sockets = sockets;
         this.address = address;
         this.limits = limits;
@@ -118,8 +122,8 @@ public final class Pool {
         int needed = Math.max(limits.standing(), Math.min(limits.most(), all.size() - dialling + waiting.size()));
         int missing = (refused ? 1 : needed + extraConnections) - all.size();
         for (int i = 0; i < Math.min(missing, DIALS_PER_TURN) && nowMicros >= nextDialMicros; i++) {
-            var connection = new Connection(this, sockets);
-            if (connection.open(address)) {
+            var connection = new Connection(this, sockets, address, tls);
+            if (connection.open()) {
                 all.add(connection);
                 dialling++;
             } else {

@@ -4,11 +4,12 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Where an HTTP/1.1 response's body lies. Bidders state its length, so chunks are not understood. */
-record ResponseHead(int status, int bodyStart, int bodyEnd) {
-    static final ResponseHead INVALID = new ResponseHead(-1, 0, 0);
+public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipped) {
+    static final ResponseHead INVALID = new ResponseHead(-1, 0, 0, false);
 
     private static final int MAX_BYTES = 1 << 24;
     private static final String CONTENT_LENGTH = "\r\ncontent-length:";
+    private static final String CONTENT_ENCODING = "\r\ncontent-encoding:";
 
     /** Returns null while the head is incomplete. The body may still be. */
     static @Nullable ResponseHead read(byte[] bytes, int from, int to) {
@@ -25,21 +26,24 @@ record ResponseHead(int status, int bodyStart, int bodyEnd) {
         }
         try {
             int status = Integer.parseInt(head, 9, 12, 10);
-            int length = status == 204 ? 0 : contentLength(head);
-            return length < 0 || length > MAX_BYTES ? INVALID : new ResponseHead(status, bodyStart, bodyStart + length);
+            int length = status == 204 ? 0 : Integer.parseInt(field(head, CONTENT_LENGTH));
+            boolean gzipped = length > 0 && field(head, CONTENT_ENCODING).equals("gzip");
+            return length < 0 || length > MAX_BYTES
+                    ? INVALID
+                    : new ResponseHead(status, bodyStart, bodyStart + length, gzipped);
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
             return INVALID;
         }
     }
 
-    private static int contentLength(String head) {
+    /** Empty if there is none. */
+    private static String field(String head, String name) {
         for (int at = head.indexOf('\r'); at >= 0; at = head.indexOf('\r', at + 1)) {
-            if (head.regionMatches(true, at, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
-                int start = at + CONTENT_LENGTH.length();
-                return Integer.parseInt(
-                        head.substring(start, head.indexOf('\r', start)).strip());
+            if (head.regionMatches(true, at, name, 0, name.length())) {
+                int start = at + name.length();
+                return head.substring(start, head.indexOf('\r', start)).strip();
             }
         }
-        return -1;
+        return "";
     }
 }

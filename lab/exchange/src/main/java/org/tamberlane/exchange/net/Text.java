@@ -1,5 +1,6 @@
 package org.tamberlane.exchange.net;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -10,9 +11,7 @@ public final class Text {
 
     @SuppressWarnings("deprecation") // It drops high bytes, which ASCII lacks, and copies without garbage.
     public Text add(String text, int from, int to) {
-        if (length + to - from > bytes.length) {
-            bytes = Arrays.copyOf(bytes, 2 * (length + to - from));
-        }
+        makeRoom(to - from);
         text.getBytes(from, to, bytes, length);
         length += to - from;
         return this;
@@ -20,6 +19,14 @@ public final class Text {
 
     public Text add(String text) {
         return add(text, 0, text.length());
+    }
+
+    Text add(ByteBuffer more) {
+        int count = more.remaining();
+        makeRoom(count);
+        more.get(bytes, length, count);
+        length += count;
+        return this;
     }
 
     /** The number must not be negative. */
@@ -40,7 +47,11 @@ public final class Text {
     }
 
     public Text clear() {
-        length = 0;
+        return cutTo(0);
+    }
+
+    Text cutTo(int shorter) {
+        length = shorter;
         return this;
     }
 
@@ -50,6 +61,12 @@ public final class Text {
 
     byte[] bytes() {
         return bytes;
+    }
+
+    private void makeRoom(int count) {
+        if (length + count > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + count));
+        }
     }
 
     @Override

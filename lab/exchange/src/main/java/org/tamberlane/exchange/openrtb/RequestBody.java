@@ -61,12 +61,19 @@ public final class RequestBody {
     }
 
     public static void write(long seed, String id, Request request, Text out) {
-        new RequestBody(request, new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()), out).write(id);
+        write(seed, id, request, 0, out);
     }
 
-    private void write(String id) {
+    /** Pads the body with extended ids to about {@code bytes}, or if that is 0 to a random size. */
+    public static void write(long seed, String id, Request request, int bytes, Text out) {
+        new RequestBody(request, new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()), out)
+                .write(id, bytes);
+    }
+
+    private void write(String id, int bytes) {
         double skew = dice.fraction();
-        int paddedLength = out.length() + LEAST_BYTES + (int) (skew * skew * (MOST_PADDED_BYTES - LEAST_BYTES));
+        int paddedLength = out.length()
+                + (bytes > 0 ? bytes : LEAST_BYTES + (int) (skew * skew * (MOST_PADDED_BYTES - LEAST_BYTES)));
         out.add("{\"id\":\"").add(id).add("\"");
         if (request.finalLosses()) {
             terms();

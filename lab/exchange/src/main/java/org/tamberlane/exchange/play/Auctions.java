@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.exchange.net.Call;
+import org.tamberlane.exchange.net.Gzip;
 import org.tamberlane.exchange.net.Pool;
+import org.tamberlane.exchange.net.ResponseHead;
 import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.RequestBody;
@@ -39,18 +42,22 @@ final class Auctions {
 
     private final EventWriter record;
     private final Notices notices;
+    private final @Nullable Gzip gzip;
+    private final int requestBytes;
     private int open;
 
     /** Where one exchange's requests to one bidder go. The head ends with a length that is yet to be filled in. */
     private record Endpoint(Bidder bidder, String exchange, String head) {
-        static Endpoint of(Target target, boolean finalLosses) {
+        static Endpoint of(Target target, boolean finalLosses, boolean gzip) {
             String exchange = target.bidPaths().isEmpty() ? "" : target.exchangeFor(finalLosses);
             return new Endpoint(
                     target.bidder(),
                     exchange,
                     "POST " + target.bidPaths().get(exchange) + " HTTP/1.1\r\nHost: "
                             + target.address().getHostString()
-                            + "\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: 0000\r\n\r\n");
+                            + "\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\n"
+                            + (gzip ? "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n" : "")
+                            + "Content-Length: 00000\r\n\r\n");
         }
     }
 
@@ -60,12 +67,13 @@ final class Auctions {
         this.targets = plan.targets;
         this.record = record;
         this.notices = notices;
+        this.gzip = plan.gzip ? new Gzip() : null;
+        this.requestBytes = plan.requestBytes;
         for (Target target : targets) {
-            endpoints.add(Endpoint.of(target, false));
-            endpoints.add(Endpoint.of(target, true));
+            endpoints.add(Endpoint.of(target, false, plan.gzip));
+            endpoints.add(Endpoint.of(target, true, plan.gzip));
             int connections = target.bidPaths().isEmpty() ? 0 : Math.ceilDiv(plan.connections, plan.lanes);
-            pools.add(new Pool(
-                    sockets, target.address(), new Pool.Limits(connections, connections, 1, ANSWER_PATIENCE_MICROS)));
+            pools.add(target.pool(sockets, new Pool.Limits(connections, connections, 1, ANSWER_PATIENCE_MICROS)));
         }
     }
 
@@ -116,17 +124,21 @@ final class Auctions {
         protected void write(Text out) {
             out.add(endpoint.head());
             int bodyStart = out.length();
-            RequestBody.write(workload.spec().seed(), id, request, out);
+            RequestBody.write(workload.spec().seed(), id, request, requestBytes, out);
+            if (gzip != null) {
+                gzip.compress(out, bodyStart);
+            }
             out.patch(bodyStart - 4, out.length() - bodyStart);
         }
 
         @Override
-        protected void answered(int status, byte[] bytes, int bodyStart, int bodyEnd, long kernelMicros) {
+        protected void answered(ResponseHead head, byte[] bytes, long kernelMicros) {
+            int status = head.status();
             if (status != 200) {
                 end(status, kernelMicros, List.of());
                 return;
             }
-            ResponseBody response = ResponseBody.read(bytes, bodyStart, bodyEnd);
+            ResponseBody response = body(head, bytes);
             var bids = new ArrayList<Bid>(2);
             for (SeatBid bid : response.bids()) {
                 bids.add(judge(bid, response.flaw(id), bids, kernelMicros));
@@ -137,6 +149,15 @@ final class Auctions {
         @Override
         protected void failed(int status, long nowMicros) {
             end(status, nowMicros, List.of());
+        }
+
+        /** One that is compressed unasked is unreadable. */
+        private ResponseBody body(ResponseHead head, byte[] bytes) {
+            if (gzip == null || !head.gzipped()) {
+                return ResponseBody.read(bytes, head.bodyStart(), head.bodyEnd());
+            }
+            byte[] plain = gzip.decompress(bytes, head.bodyStart(), head.bodyEnd());
+            return ResponseBody.read(plain, 0, plain.length);
         }
 
         private Bid judge(SeatBid sent, String responseFlaw, List<Bid> earlier, long kernelMicros) {

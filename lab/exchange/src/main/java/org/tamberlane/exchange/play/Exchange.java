@@ -86,6 +86,9 @@ public final class Exchange implements AutoCloseable {
                 cpuNanos += lane.get();
             } catch (ExecutionException e) {
                 stop();
+                if (e.getCause() instanceof UserError error) {
+                    throw error;
+                }
                 throw new IOException("the exchange failed: " + e.getCause(), e);
             }
         }

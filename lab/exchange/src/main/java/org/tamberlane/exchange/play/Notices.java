@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.tamberlane.exchange.net.Call;
 import org.tamberlane.exchange.net.Pool;
+import org.tamberlane.exchange.net.ResponseHead;
 import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.NoticeUrl;
@@ -49,8 +50,8 @@ final class Notices {
         var winLimits = new Pool.Limits(plan.noticePipeline > 1 ? most : 1, most, plan.noticePipeline, PATIENCE_MICROS);
         var lossLimits = new Pool.Limits(0, LOSS_CONNECTIONS, plan.lossPipeline, PATIENCE_MICROS);
         for (Target target : targets) {
-            winPools.add(new Pool(sockets, target.address(), winLimits));
-            lossPools.add(new Pool(sockets, target.address(), lossLimits));
+            winPools.add(target.pool(sockets, winLimits));
+            lossPools.add(target.pool(sockets, lossLimits));
         }
     }
 
@@ -148,8 +149,8 @@ final class Notices {
         }
 
         @Override
-        protected void answered(int status, byte[] bytes, int bodyStart, int bodyEnd, long kernelMicros) {
-            end(status, kernelMicros);
+        protected void answered(ResponseHead head, byte[] bytes, long kernelMicros) {
+            end(head.status(), kernelMicros);
         }
 
         @Override

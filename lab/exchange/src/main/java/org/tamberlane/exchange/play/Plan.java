@@ -25,6 +25,8 @@ public final class Plan {
     final Path record;
     final List<Phase> phases;
     int generator;
+    boolean gzip;
+    int requestBytes;
     int lanes;
     int connections = DEFAULT_CONNECTIONS;
     int noticeConnections = DEFAULT_NOTICE_CONNECTIONS;
@@ -40,14 +42,7 @@ public final class Plan {
         this.record = record;
         this.phases = List.copyOf(phases);
         this.generator = Recording.freeGenerator(record);
-        double peak = phases.stream()
-                .mapToDouble(phase -> phase.rate() + phase.replayRate())
-                .max()
-                .orElse(0);
-        this.lanes = Math.clamp(
-                (long) Math.ceil(peak / RATE_PER_LANE),
-                1,
-                Math.max(1, Runtime.getRuntime().availableProcessors() * 2 / 3));
+        this.lanes = lanesNeeded();
     }
 
     /** Generators whose records will be merged need different numbers. */
@@ -81,6 +76,19 @@ public final class Plan {
         return this;
     }
 
+    /**
+     * Also chooses the number of threads anew.
+     *
+     * @param gzip whether to compress requests, and accept compressed answers
+     * @param requestBytes the size to which each body is padded before that, or 0 for the usual sizes
+     */
+    public Plan bodies(boolean gzip, int requestBytes) {
+        this.gzip = gzip;
+        this.requestBytes = requestBytes;
+        lanes = lanesNeeded();
+        return this;
+    }
+
     /** How long answers are awaited and notices retried after the last notice was first due. */
     public Plan drain(Duration longest) {
         drain = longest;
@@ -99,6 +107,21 @@ public final class Plan {
 
     public Duration duration() {
         return phases.stream().map(Phase::duration).reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private int lanesNeeded() {
+        double peak = phases.stream()
+                .mapToDouble(phase -> phase.rate() + phase.replayRate())
+                .max()
+                .orElse(0);
+        // In plain requests: TLS costs the generator half of one, and compressing 2 KB a whole one.
+        double cost = 1
+                + (targets.stream().anyMatch(target -> target.tls() != null) ? 0.5 : 0)
+                + (gzip ? Math.max(1, requestBytes / 2000.0) : 0);
+        return Math.clamp(
+                (long) Math.ceil(peak * cost / RATE_PER_LANE),
+                1,
+                Math.max(1, Runtime.getRuntime().availableProcessors() * 2 / 3));
     }
 
     private static int within(String name, int value, int least, int most) {

@@ -132,6 +132,7 @@ class PoolTest {
         pool = new Pool(
                 sockets,
                 (InetSocketAddress) server.getLocalSocketAddress(),
+                null,
                 new Pool.Limits(1, 1, depth, Long.MAX_VALUE));
         pool.tend(WallClock.micros());
         peer = server.accept();
@@ -183,9 +184,9 @@ class PoolTest {
         }
 
         @Override
-        protected void answered(int status, byte[] bytes, int bodyStart, int bodyEnd, long kernelMicros) {
-            this.status = status;
-            this.body = new String(bytes, bodyStart, bodyEnd - bodyStart, US_ASCII);
+        protected void answered(ResponseHead head, byte[] bytes, long kernelMicros) {
+            this.status = head.status();
+            this.body = new String(bytes, head.bodyStart(), head.bodyEnd() - head.bodyStart(), US_ASCII);
             this.endMicros = kernelMicros;
         }
 

@@ -41,6 +41,7 @@ final class FakeBidder implements AutoCloseable {
         return new Target(
                 new Bidder(region + "-1", region),
                 server.getAddress(),
+                null,
                 Map.of("default", "/bid/default", "final-losses", "/bid/final-losses"));
     }
 
