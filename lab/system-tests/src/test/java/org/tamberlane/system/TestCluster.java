@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -37,6 +38,12 @@ public final class TestCluster implements AutoCloseable {
     /** Light loads gain nothing from the optimising compiler, which would take most of the processors. */
     private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
 
+    private static final String FREQUENT_SNAPSHOTS = " -Dtamberlane.snapshot-every-bytes=500000";
+
+    private interface Starter {
+        LocalCluster start(Path dir) throws IOException, InterruptedException;
+    }
+
     /** What a command printed, on both streams. */
     public record Output(int exitCode, String text) {}
 
@@ -54,17 +61,36 @@ public final class TestCluster implements AutoCloseable {
                 .bidderThreads(1)
                 .javaOptions(Role.BIDDER, JAVA_OPTIONS)
                 .javaOptions(Role.BROKER, JAVA_OPTIONS)
-                .javaOptions(Role.LEDGER, JAVA_OPTIONS + " -Dtamberlane.snapshot-every-bytes=500000");
+                .javaOptions(Role.LEDGER, JAVA_OPTIONS + FREQUENT_SNAPSHOTS);
     }
 
     /** Waits for room on the machine, and returns once the cluster is ready. */
     public static TestCluster up(String name, ClusterSpec.Builder spec) throws IOException, InterruptedException {
+        return up(name, dir -> LocalCluster.up(dir, spec.build()));
+    }
+
+    /** As {@link #up}, by the {@code cluster up} of the build that the environment selects. */
+    public static TestCluster up(String name, Map<String, String> version, String... options)
+            throws IOException, InterruptedException {
+        return up(name, dir -> {
+            Map<String, String> light = Map.of("TAMBERLANE_JAVA_OPTS", JAVA_OPTIONS + FREQUENT_SNAPSHOTS);
+            Map<String, String> environment = new HashMap<>(version);
+            environment.putAll(light);
+            List<String> arguments = new ArrayList<>(List.of("cluster", "up", "--dir", dir.toString()));
+            arguments.addAll(List.of(options));
+            Output output = run(environment, arguments);
+            assertThat(output.exitCode()).as(output.text()).isZero();
+            return LocalCluster.up(dir, spec().build(), light);
+        });
+    }
+
+    private static TestCluster up(String name, Starter starter) throws IOException, InterruptedException {
         Path dir = Path.of("target", "clusters", name).toAbsolutePath();
         delete(dir);
         ROOM.acquire();
         try {
-            return new TestCluster(LocalCluster.up(dir, spec.build()).killOnExit());
-        } catch (RuntimeException failure) {
+            return new TestCluster(starter.start(dir).killOnExit());
+        } catch (RuntimeException | IOException | AssertionError failure) {
             ROOM.release();
             throw failure;
         }

@@ -1,12 +1,16 @@
 package org.tamberlane.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +25,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.check.Finding.Verdict;
@@ -39,15 +44,16 @@ import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Recording;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
+import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
-/** Rolls a fleet under load to a {@link NextVersion}, in no particular order. */
+/** Rolls a fleet under load, in no particular order: from the last {@link Release}, and to a {@link NextVersion}. */
 class RollingRestartTest {
     private static final long ORDER_SEED = 12;
     private static final int REQUESTS_PER_SECOND = 400;
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration STEADY = Duration.ofSeconds(8);
-    private static final Duration BETWEEN_NODES = Duration.ofSeconds(2);
+    private static final Duration CUT_LIMIT = Duration.ofSeconds(2);
 
     /** Longer than the test, so that money left with a lease that expired would still be held at its end. */
     private static final Duration WIN_WINDOW = Duration.ofMinutes(15);
@@ -62,67 +68,104 @@ class RollingRestartTest {
     private static final String NEW_KIND_OF_CAMPAIGN =
             IDLE_CAMPAIGN.replace("idle", NextVersion.CAMPAIGN_PREFIX + "idle");
 
+    /** Outbids the workload on a site of its own, and is paused and resumed while the versions are mixed. */
+    private static final String PROBE_CAMPAIGN =
+            IDLE_CAMPAIGN.replace("idle", "probe").replace("nowhere", "probe").replace("\"2\"", "\"500\"");
+
+    private static final String PROBE_REQUEST = """
+            {"id": "1", "tmax": 500, "imp": [{"id": "1", "bidfloor": 400, "banner": {"w": 300, "h": 250}}], \
+            "site": {"domain": "probe.invalid"}, "device": {"geo": {"country": "USA"}}}""";
+
+    /** A build, as the environment that selects it, and its newest format. */
+    private record Version(Map<String, String> environment, int format) {
+        static final Version THIS = new Version(Map.of(), Format.NEWEST);
+    }
+
     @Test
-    void losesNoWinStrandsNoMoneyAndKeepsNineBidsInTen() throws Exception {
+    void fromTheLastRelease() throws Exception {
+        var released = new Version(Release.last().environment(), Release.FORMAT);
+        String[] options = {"--states-gdpr", "--bidder-threads=1", "--win-window=" + WIN_WINDOW.toSeconds() + "s"};
+        try (TestCluster cluster = TestCluster.up("rolling-from-release", released.environment, options)) {
+            assertLosesNoWinStrandsNoMoneyAndKeepsNineBidsInTen(cluster, released, Version.THIS, () -> {});
+            assertOnlyTheOldVersionStops(cluster, released, Version.THIS);
+            cluster.nodes().down();
+            assertReplicasStoredTheSame(cluster.nodes(), "");
+        }
+    }
+
+    @Test
+    void toTheNextVersion() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.up("rolling-restart", TestCluster.spec().winWindow(WIN_WINDOW))) {
+            LocalCluster nodes = cluster.nodes();
+            var next = new Version(NextVersion.build(nodes.dir().resolve("next")), NextVersion.FORMAT);
+            AdminClient admin = AdminClient.of(nodes.file());
+            assertLosesNoWinStrandsNoMoneyAndKeepsNineBidsInTen(cluster, Version.THIS, next, () -> {
+                assertThatThrownBy(() -> admin.write("POST", "/v1/campaigns", NEW_KIND_OF_CAMPAIGN))
+                        .hasMessageContaining("needs ledger upgrade");
+                for (ClusterFile.Node ledger : nodes.file().withRole("ledger")) {
+                    assertThat(stored(ledger, "wins-0")).isNotEmpty().doesNotContain(NextVersion.FIELD);
+                }
+            });
+            admin.write("POST", "/v1/campaigns", NEW_KIND_OF_CAMPAIGN);
+            assertOnlyTheOldVersionStops(cluster, Version.THIS, next);
+            nodes.down();
+            assertReplicasStoredTheSame(nodes, NextVersion.FIELD);
+        }
+    }
+
+    private static void assertLosesNoWinStrandsNoMoneyAndKeepsNineBidsInTen(
+            TestCluster cluster, Version from, Version to, ThrowingCallable beforeUpgrade) throws Exception {
         WorkloadSpec workload = WorkloadSpec.standard(1)
                 .with("campaigns", 2000)
                 .with("win_share", 0.2)
                 .with("max_notice_delay_seconds", 5);
-        try (TestCluster cluster =
-                TestCluster.up("rolling-restart", TestCluster.spec().winWindow(WIN_WINDOW))) {
-            LocalCluster nodes = cluster.nodes();
-            Map<String, String> next = NextVersion.build(nodes.dir().resolve("next"));
-            Path record = nodes.dir().resolve("record");
-            AdminClient admin = AdminClient.of(nodes.file());
-            admin.write("POST", "/v1/campaigns", IDLE_CAMPAIGN);
-            new Campaigns(admin).load(new Workload(workload).campaigns());
-            new Campaigns(admin).saveTo(record);
-            Phase load = Phase.of(REQUESTS_PER_SECOND, WIN_WINDOW);
-            long steadyFrom;
-            long rollingFrom;
-            long rollingUntil;
-            try (Exchange exchange =
-                    Exchange.start(new Plan(workload, Target.of(nodes.file()), record, List.of(load)))) {
-                exchange.sleepUntil(WARM_UP);
-                steadyFrom = nowMicros();
-                Thread.sleep(STEADY);
-                assertThat(heldForIdleCampaign(admin)).isPositive();
+        LocalCluster nodes = cluster.nodes();
+        Path record = nodes.dir().resolve("record");
+        AdminClient admin = AdminClient.of(nodes.file());
+        admin.write("POST", "/v1/campaigns", IDLE_CAMPAIGN + PROBE_CAMPAIGN);
+        new Campaigns(admin).load(new Workload(workload).campaigns());
+        new Campaigns(admin).saveTo(record);
+        Phase load = Phase.of(REQUESTS_PER_SECOND, WIN_WINDOW);
+        long steadyFrom;
+        long rollingFrom;
+        long rollingUntil;
+        try (Exchange exchange = Exchange.start(new Plan(workload, Target.of(nodes.file()), record, List.of(load)))) {
+            exchange.sleepUntil(WARM_UP);
+            steadyFrom = nowMicros();
+            Thread.sleep(STEADY);
+            assertThat(heldForIdleCampaign(admin)).isPositive();
 
-                rollingFrom = nowMicros();
-                roll(cluster, next);
-                rollingUntil = nowMicros();
-                Thread.sleep(STEADY);
-                exchange.stop();
-                exchange.await();
-            }
-
-            Report report = Audit.run(nodes.file(), record);
-            assertThat(report.violated()).as("%s", report).isFalse();
-            assertThat(report.finding(Rule.WINS_CHARGED_ONCE).verdict()).isEqualTo(Verdict.HELD);
-
-            admin.write("PATCH", "/v1/campaigns", "{\"id\": \"idle\", \"status\": \"paused\"}\n");
-            TestCluster.await(
-                    "all leased money to return",
-                    Duration.ofSeconds(30),
-                    () -> heldForIdleCampaign(admin).signum() == 0);
-
-            LongPredicate rolling = due -> due >= rollingFrom && due < rollingUntil;
-            double usual = bidsPerRequest(record, rolling.negate().and(due -> due >= steadyFrom));
-            double kept = bidsPerRequest(record, rolling) / usual;
-            System.out.printf(
-                    "A rolling restart of %d s kept %.1f%% of the bids.%n",
-                    (rollingUntil - rollingFrom) / 1_000_000, 100 * kept);
-            assertThat(usual).isGreaterThan(0.1);
-            assertThat(kept).isGreaterThanOrEqualTo(0.9);
-
-            admin.write("POST", "/v1/campaigns", NEW_KIND_OF_CAMPAIGN);
-            assertOnlyTheOldVersionStops(cluster, next);
-            nodes.down();
-            assertReplicasStoredTheSame(nodes);
+            rollingFrom = nowMicros();
+            roll(cluster, from, to, beforeUpgrade);
+            rollingUntil = nowMicros();
+            Thread.sleep(STEADY);
+            exchange.stop();
+            exchange.await();
         }
+
+        Report report = Audit.run(nodes.file(), record);
+        assertThat(report.violated()).as("%s", report).isFalse();
+        assertThat(report.finding(Rule.WINS_CHARGED_ONCE).verdict()).isEqualTo(Verdict.HELD);
+
+        admin.write("PATCH", "/v1/campaigns", "{\"id\": \"idle\", \"status\": \"paused\"}\n");
+        TestCluster.await(
+                "all leased money to return",
+                Duration.ofSeconds(30),
+                () -> heldForIdleCampaign(admin).signum() == 0);
+
+        LongPredicate rolling = due -> due >= rollingFrom && due < rollingUntil;
+        double usual = bidsPerRequest(record, rolling.negate().and(due -> due >= steadyFrom));
+        double kept = bidsPerRequest(record, rolling) / usual;
+        System.out.printf(
+                "A rolling restart of %d s kept %.1f%% of the bids.%n",
+                (rollingUntil - rollingFrom) / 1_000_000, 100 * kept);
+        assertThat(usual).isGreaterThan(0.1);
+        assertThat(kept).isGreaterThanOrEqualTo(0.9);
     }
 
-    private static void roll(TestCluster cluster, Map<String, String> next) throws Exception {
+    private static void roll(TestCluster cluster, Version from, Version next, ThrowingCallable beforeUpgrade)
+            throws Exception {
         LocalCluster nodes = cluster.nodes();
         List<String> old = new ArrayList<>(
                 nodes.file().nodes().stream().map(ClusterFile.Node::name).toList());
@@ -134,20 +177,17 @@ class RollingRestartTest {
         while (!old.isEmpty()) {
             restart(cluster, old.removeFirst(), next);
         }
-        assertThatThrownBy(() -> AdminClient.of(nodes.file()).write("POST", "/v1/campaigns", NEW_KIND_OF_CAMPAIGN))
-                .hasMessageContaining("needs ledger upgrade");
 
         // By now it has snapshots that the next version wrote.
-        restart(cluster, firstLedger, Map.of());
+        restart(cluster, firstLedger, from);
         assertUpgradeWaitsFor(cluster, List.of(firstLedger));
         restart(cluster, firstLedger, next);
 
-        assertThat(stored(nodes.file().node(firstLedger), "wins-0"))
-                .isNotEmpty()
-                .doesNotContain(NextVersion.FIELD);
-        assertThat(cluster.succeed("ledger", "members")).contains("format " + Format.NEWEST + ";");
-        assertThat(cluster.succeed("ledger", "upgrade")).contains("format " + NextVersion.FORMAT);
-        assertThat(cluster.succeed("ledger", "members")).contains("format " + NextVersion.FORMAT + ";");
+        assertThatCode(beforeUpgrade).doesNotThrowAnyException();
+        assertThat(cluster.succeed("ledger", "members")).contains("format " + from.format + ";");
+        assertThat(cluster.succeed("ledger", "upgrade")).contains("format " + next.format);
+        assertThat(cluster.succeed("ledger", "members")).contains("format " + next.format + ";");
+        assertAPauseHolds(nodes, firstLedger);
     }
 
     private static void assertUpgradeWaitsFor(TestCluster cluster, List<String> names) throws Exception {
@@ -156,26 +196,26 @@ class RollingRestartTest {
         assertThat(refusal.text()).contains("upgrade them first: " + String.join(", ", new TreeSet<>(names)) + "\n");
     }
 
-    private static void assertOnlyTheOldVersionStops(TestCluster cluster, Map<String, String> next) throws Exception {
+    private static void assertOnlyTheOldVersionStops(TestCluster cluster, Version old, Version next) throws Exception {
         LocalCluster nodes = cluster.nodes();
         for (String role : List.of("bidder", "broker", "ledger")) {
             String name = nodes.file().withRole(role).getLast().name();
             nodes.stop(name);
-            nodes.start(name);
+            nodes.start(name, old.environment);
             TestCluster.await(
                     name + " to give up",
                     Duration.ofSeconds(60),
-                    () -> Files.readString(nodes.logOf(name)).contains("format " + NextVersion.FORMAT + " is unknown")
+                    () -> Files.readString(nodes.logOf(name)).contains("format " + next.format + " is unknown")
                             && nodes.process(name).isEmpty());
             start(cluster, name, next);
         }
     }
 
-    private static void assertReplicasStoredTheSame(LocalCluster nodes) throws IOException {
+    private static void assertReplicasStoredTheSame(LocalCluster nodes, String addedField) throws IOException {
         List<ClusterFile.Node> ledgers = nodes.file().withRole("ledger");
         for (String folder : List.of("wins-0", "history-0")) {
             String first = stored(ledgers.getFirst(), folder);
-            assertThat(first.contains(NextVersion.FIELD))
+            assertThat(!first.isEmpty() && first.contains(addedField))
                     .as("%s has the added field", folder)
                     .isTrue();
             for (ClusterFile.Node ledger : ledgers) {
@@ -196,18 +236,46 @@ class RollingRestartTest {
         return bytes.toString();
     }
 
-    /** @param version the environment that selects one */
-    private static void start(TestCluster cluster, String name, Map<String, String> version) throws Exception {
-        cluster.nodes().start(name, version);
+    private static void start(TestCluster cluster, String name, Version version) throws Exception {
+        cluster.nodes().start(name, version.environment);
         cluster.nodes().awaitReady(name);
     }
 
-    private static void restart(TestCluster cluster, String name, Map<String, String> version) throws Exception {
+    private static void restart(TestCluster cluster, String name, Version version) throws Exception {
         LocalCluster nodes = cluster.nodes();
         nodes.stop(name);
         assertThat(nodes.logOf(name)).content().as("%s drained", name).contains("Node - Stopped");
         start(cluster, name, version);
-        Thread.sleep(BETWEEN_NODES);
+        List<ClusterFile.Node> ledgers = nodes.file().withRole("ledger");
+        assertAPauseHolds(
+                nodes,
+                ledgers.get(Math.floorMod(name.hashCode(), ledgers.size())).name());
+    }
+
+    private static void assertAPauseHolds(LocalCluster nodes, String ledger) throws Exception {
+        List<String> bidUrls = nodes.file().withRole("bidder").stream()
+                .map(bidder -> bidder.bidUrls().get("default"))
+                .toList();
+        for (String url : bidUrls) {
+            Http.awaitBid(url, PROBE_REQUEST);
+        }
+        setProbeStatus(nodes, ledger, "paused");
+        Thread.sleep(CUT_LIMIT);
+        for (String url : bidUrls) {
+            assertThat(Http.bid(url, PROBE_REQUEST))
+                    .as("%s after a pause at %s", url, ledger)
+                    .isEmpty();
+        }
+        setProbeStatus(nodes, ledger, "active");
+    }
+
+    private static void setProbeStatus(LocalCluster nodes, String ledger, String status) throws Exception {
+        HttpResponse<String> answer = Http.send(
+                HttpRequest.newBuilder(URI.create(nodes.file().node(ledger).adminUrl() + "/v1/campaigns/probe"))
+                        .header("Authorization", "Bearer " + nodes.file().adminToken())
+                        .header("Content-Type", "application/json")
+                        .method("PATCH", HttpRequest.BodyPublishers.ofString("{\"status\": \"" + status + "\"}")));
+        assertThat(answer.statusCode()).as("%s: %s", ledger, answer.body()).isEqualTo(200);
     }
 
     private static BigDecimal heldForIdleCampaign(AdminClient admin) throws IOException {

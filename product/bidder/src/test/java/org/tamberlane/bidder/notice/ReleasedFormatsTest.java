@@ -7,16 +7,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 
-/** Bytes from the first release (commit 6ab5048). Each is a win that an upgrade must not lose, so never redo them. */
+/** Bytes from 0.1.0 (commit 6ab5048) and commit 346d2d1. Each is a win that an upgrade must not lose, so never redo them. */
 class ReleasedFormatsTest {
     private static final Bid BID = new Bid(
             1,
@@ -44,8 +46,44 @@ class ReleasedFormatsTest {
             dWVzdC3DvAEx8OdqyJmuna40VE5TAQAAAE/yVxCFAQEHAAEBAb+4AgPXogGBgICAIALwogT0u5kpoMuYAcCEPfuWrp2uNAdk
             ZWZhdWx0BzMwMHgyNTAKcmVxdWVzdC3DvAExoMuYAZWcrp2uNA==""";
 
+    private static final String KEY_OF_346D2D1 = "11bba5c4d1862c07dda7d956e24d508f728ae4629cfad1be357af511ee24537b";
+    private static final String WIN_TOKEN_OF_346D2D1 =
+            "AwExAD4AAAGf7QKAgIACACSpogyAwtcvwIQ9juTxwcd1DGZpbmFsLWxvc3NlcwFj"
+                    + "CnJlcXVlc3Qtw7wBMY_3zZjHdQBSp00OZff98Gue2rY8eux7";
+    private static final String LOSS_TOKEN_OF_346D2D1 =
+            "AwExAR8AAAGf7QKAgIACACSpogyAwtcvAAAAAAAAj_fNmMd1AKHgSK_mZ3P4S1YRC8ctoHs";
+
+    private static final String SPOOL_FILE_OF_346D2D1 = """
+            VE5TAQAAAFvSnrfMA1kABwABVAA+AAABn+0CgICAAgAkqaIMgMLXL8CEPY7k8cHHdQxmaW5hbC1sb3NzZXMBYwpyZXF1ZXN0LcO8
+            ATGP982Yx3XgjqwInP3xwcd12vzMuqolvLsMAFROUwEAAABbhV9g8QNZAAcAAVQBPgAAAZ/tAoCAgAIAJamiDIDC1y/AhD2Q5PHB
+            x3UMZmluYWwtbG9zc2VzAWMKcmVxdWVzdC3DvAExj/fNmMd1gMLXL/eQ8sHHddr8zLqqJby7DAA=""";
+
     @Test
-    void itsTokensVerify() {
+    void theTokensOf346d2d1Verify() {
+        var tokens = new Tokens(Map.of("1", HexFormat.of().parseHex(KEY_OF_346D2D1)), "1");
+        Bid bid = bidOf346d2d1(36, 4_039_286_485_518L);
+
+        assertThat(tokens.verify(Tokens.Purpose.WIN, WIN_TOKEN_OF_346D2D1.getBytes(US_ASCII)))
+                .contains(new Token(bid, 0));
+        assertThat(tokens.verify(Tokens.Purpose.LOSS, LOSS_TOKEN_OF_346D2D1.getBytes(US_ASCII)))
+                .contains(new Token(bid.forLoss(), 0));
+    }
+
+    @Test
+    void theSpoolOf346d2d1IsReadWhole(@TempDir Path dataDir) throws IOException {
+        var custody = new Custody(1_282_707_504_730L, 204_220, false);
+        Bid priced = bidOf346d2d1(36, 4_039_286_485_518L);
+        Bid unpriced = bidOf346d2d1(37, 4_039_286_485_520L);
+
+        assertThat(batchesIn(SPOOL_FILE_OF_346D2D1, 0, dataDir))
+                .containsExactly(
+                        List.of(new Notice(Notice.Kind.WIN, priced, 17_500_000, 4_039_286_488_732L, custody)),
+                        List.of(new Notice(
+                                Notice.Kind.UNPRICED_WIN, unpriced, 100_000_000, 4_039_286_491_255L, custody)));
+    }
+
+    @Test
+    void theFirstReleasesTokensVerify() {
         var tokens = new Tokens(Map.of("1", "a secret for tests".getBytes(US_ASCII)), "1");
 
         assertThat(tokens.verify(Tokens.Purpose.WIN, WIN_TOKEN.getBytes(US_ASCII)))
@@ -55,17 +93,42 @@ class ReleasedFormatsTest {
     }
 
     @Test
-    void itsSpoolIsReadWhole(@TempDir Path dataDir) throws IOException {
-        Path file = Files.createDirectories(dataDir.resolve("notices-1")).resolve("000000000000000001.spool");
-        Files.write(file, Base64.getMimeDecoder().decode(SPOOL_FILE));
+    void theFirstReleasesSpoolIsReadWhole(@TempDir Path dataDir) throws IOException {
+        assertThat(batchesIn(SPOOL_FILE, 1, dataDir))
+                .containsExactly(
+                        List.of(new Notice(Notice.Kind.WIN, BID, 1_750_000, 1_799_116_000_456L)),
+                        List.of(new Notice(Notice.Kind.UNPRICED_WIN, BID, 2_500_000, 1_799_116_000_789L)));
+    }
 
-        try (var spool = new Spool(1, dataDir)) {
+    private static List<List<Notice>> batchesIn(String spoolFile, int shard, Path dataDir) throws IOException {
+        Path folder = Files.createDirectories(dataDir.resolve("notices-" + shard));
+        Files.write(
+                folder.resolve("000000000000000001.spool"),
+                Base64.getMimeDecoder().decode(spoolFile));
+        try (var spool = new Spool(shard, dataDir)) {
             Spool.Segment segment = spool.oldest().orElseThrow();
             assertThat(segment.damaged()).isFalse();
-            assertThat(segment.batches())
-                    .containsExactly(
-                            List.of(new Notice(Notice.Kind.WIN, BID, 1_750_000, 1_799_116_000_456L)),
-                            List.of(new Notice(Notice.Kind.UNPRICED_WIN, BID, 2_500_000, 1_799_116_000_789L)));
+            return segment.batches();
         }
+    }
+
+    private static Bid bidOf346d2d1(long number, long timeMillis) {
+        return new Bid(
+                0,
+                0,
+                1,
+                46_751,
+                4_194_304,
+                0,
+                number,
+                201_001,
+                100_000_000,
+                1_000_000,
+                timeMillis,
+                "final-losses",
+                "c",
+                "request-ü",
+                "1",
+                4_039_199_914_895L);
     }
 }

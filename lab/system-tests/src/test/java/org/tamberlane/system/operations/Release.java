@@ -1,0 +1,44 @@
+package org.tamberlane.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.tamberlane.escrow.wire.Format;
+
+/** A built checkout of an earlier release. */
+record Release(Path home) {
+    /** The last release, from which a fleet must roll to this build. */
+    static final String COMMIT = "346d2d1";
+
+    static final int FORMAT = Format.RECORDS;
+
+    /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */
+    static Release last() throws IOException, InterruptedException {
+        String named = System.getProperty("tamberlane.release");
+        Path home = Path.of(named == null ? "target/release-" + COMMIT : named).toAbsolutePath();
+        if (named == null && !Files.exists(home.resolve("cli/target/lib/.built"))) {
+            assumeTrue(shell("git cat-file -e " + COMMIT, Path.of(".")), "git's history lacks " + COMMIT);
+            String build = "git -C ../../../.. archive " + COMMIT + " | tar -x && bin/tamberlane --help >/dev/null";
+            assertThat(shell(build, Files.createDirectories(home))).as(build).isTrue();
+        }
+        return new Release(home);
+    }
+
+    /** The environment in which {@code bin/tamberlane} is that release. */
+    Map<String, String> environment() {
+        return Map.of("TAMBERLANE_CLASSPATH", home + "/cli/target/lib/*");
+    }
+
+    private static boolean shell(String command, Path folder) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder("bash", "-c", command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .start();
+        process.getInputStream().transferTo(System.out);
+        return process.waitFor() == 0;
+    }
+}
