@@ -1,13 +1,18 @@
 package org.tamberlane.promisecheck;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tamberlane.promisecheck.cluster.Cluster;
 import org.tamberlane.promisecheck.drive.Run;
@@ -20,11 +25,14 @@ import org.tamberlane.promisecheck.judge.Verdict;
 public final class PromiseCheck {
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    /** A scenario with fewer would leave too many bids undecided. */
+    private static final int PROCESSORS_PER_SCENARIO = 8;
+
     private PromiseCheck() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         String line = String.join(" ", arguments);
-        boolean held = true;
+        boolean held = false;
         if (arguments.length == 1 && line.endsWith(".json")) {
             held = judge(JSON.readValue(Path.of(line).toFile(), History.class));
         } else if (line.matches("(\\d{1,18}( [1-9]( (crashes|links|spools|days))*)?)?")) {
@@ -36,15 +44,46 @@ public final class PromiseCheck {
                     .skip(2)
                     .map(name -> Scenario.valueOf(name.toUpperCase(Locale.ROOT)))
                     .toList();
-            for (Scenario scenario : named.isEmpty() ? List.of(Scenario.values()) : named) {
-                held &= judge(record(scenario, seed, shards));
-            }
+            held = named.size() == 1
+                    ? judge(record(named.getFirst(), seed, shards))
+                    : runSideBySide(named.isEmpty() ? List.of(Scenario.values()) : named, seed, shards);
         } else {
             System.err.println(
                     "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days ...]]] | HISTORY.json");
             System.exit(2);
         }
         System.exit(held ? 0 : 1);
+    }
+
+    private static boolean runSideBySide(List<Scenario> scenarios, long seed, int shards) {
+        int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_SCENARIO);
+        List<Scenario> failed = scenarios.stream()
+                .gather(Gatherers.mapConcurrent(
+                        atOnce, each -> holdsInOwnProcess(each, seed, shards) ? List.<Scenario>of() : List.of(each)))
+                .flatMap(List::stream)
+                .toList();
+        System.out.println(failed.isEmpty() ? "Every check held." : "Failed, on seed " + seed + ": " + failed);
+        return failed.isEmpty();
+    }
+
+    /** Each has its own process, so that one's collector or judging can't pause another's clock readings. */
+    private static boolean holdsInOwnProcess(Scenario scenario, long seed, int shards) {
+        String name = scenario.name().toLowerCase(Locale.ROOT);
+        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), PromiseCheck.class.getName()));
+        command.addAll(List.of(Long.toString(seed), Integer.toString(shards), name));
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+            try (BufferedReader output = process.inputReader()) {
+                output.lines().forEach(line -> System.out.printf("%-8s %s%n", name, line));
+            }
+            return process.onExit().join().exitValue() == 0;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static boolean judge(History history) {
