@@ -54,7 +54,7 @@ public class AuctionBenchmark implements Buyer<String> {
                     + "rA5m-_t6fl0kj6dEhLy94_DPUf_l8qb9EIBm9sm3RcxMqPU_2FfuydLeb4I2_QUbfO7H5oT_Pd0Bwm637llKDObuPl9HA1_2"
                     + "ypvSc7w2tzbhzfXfTh_rvZfN_LoJ5__sapXRGtd_BeUemWQSwCgCC8YgoIgBQMgCSBryCoWhFQwTQXhANMKEhGwAAJAUADWB"
                     + "kN3AiIg7wrVYaOBAAAJIARDkSEMLEIC0Cycz7oZpcGneAQwAcTUAxAFmE5gAN0KCZgDMRSAAFQEUCQWhkBDoBSYKKMIMp5gI"
-                    + "AAOgAYgYlCBqwsSkKooIHhIAgT2CACNSCkGIAYhAQsQA8aNVFAEMRAIgaAAA";
+                    + "AAOgAYgYlCBqwsSkKooIHhIAgT2CACNSCkGIAYhAQsQA8aNVFAEMRAIgaAAA.IAVQAQAVAAAA";
 
     /** Or {@code tcf} or {@code gpp}, which give every request a string that allows its segments. */
     @Param("none")

@@ -21,19 +21,28 @@ class StoredFlawsTest extends ApiTest {
         ObjectNode targeting = json.putObject("targeting");
         targeting.putArray("properties").add("news.example.sports");
         targeting.putArray("blocked_properties").add("*.bad.example").add("xNxA");
+        targeting.putArray("blocked_segments").add("Loadingxxx");
         PackedCampaign valid = PackedCampaign.of(CampaignJson.read(json));
         byte[] offer = new String(valid.offer(), ISO_8859_1)
                 .replace("example.sports", "example/sports")
                 .replace("xNxA", "#N/A")
+                .replace("Loadingxxx", "Loading...")
                 .getBytes(ISO_8859_1);
         var stored = new PackedCampaign(valid.outline(), offer);
         api.shardOf("old").commit(new Command.Edit("dana", List.of(new CampaignWrite(stored, CampaignWrite.ABSENT))));
-        api.put(campaign("sound")).expect(201);
+        ObjectNode sound = campaign("sound");
+        ((ObjectNode) sound.at("/creatives/0")).putArray("categories").add("IAB1");
+        api.put(sound).expect(201);
     }
 
     @Test
     void itIsFlaggedWhereverItIsShown() {
-        String[] fields = {"targeting.properties[0]", "targeting.blocked_properties[1]"};
+        String[] fields = {
+            "targeting.properties[0]",
+            "targeting.blocked_properties[1]",
+            "targeting.blocked_segments[0]",
+            "creatives[0].categories"
+        };
         assertThat(api.get("/v1/campaigns/old").json().get("warnings").findValuesAsText("field"))
                 .containsExactly(fields);
         assertThat(api.get("/v1/campaigns/sound").json().has("warnings")).isFalse();
@@ -42,10 +51,20 @@ class StoredFlawsTest extends ApiTest {
                 .satisfies(found -> assertThat(found.findValuesAsText("field")).containsExactly(fields));
 
         var funnel = api.get("/v1/campaigns/old/funnel").json();
-        assertThat(funnel.get("warnings").findValuesAsText("field"))
-                .startsWith(fields)
-                .endsWith("creatives[0].categories");
+        assertThat(funnel.get("warnings").findValuesAsText("field")).containsExactly(fields);
         assertThat(funnel.get("problems").findValuesAsText("code")).contains("unusable_list");
+    }
+
+    @Test
+    void anExportOfFlaggedCampaignsGivesTheReasonsAndImportsBack() {
+        api.put(campaign("uncategorised")).expect(201);
+        for (String format : List.of("csv", "jsonl")) {
+            String file = api.get("/v1/campaigns?flagged=true&format=" + format).body();
+
+            assertThat(file.lines().toList().getLast()).contains("uncategorised", "has no category code");
+            assertThat(api.bulk("POST", "", file).expect(200).text("unchanged")).isEqualTo("2");
+            assertThat(api.get("/v1/campaigns?format=" + format).body()).doesNotContain("warnings");
+        }
     }
 
     @Test

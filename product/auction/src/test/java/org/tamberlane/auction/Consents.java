@@ -27,6 +27,11 @@ final class Consents {
     }
 
     static TCStringEncoder.Builder consent() {
+        return undisclosed().addDisclosedVendors(VENDOR);
+    }
+
+    /** Consent, but with no list of the vendors that the user was told of. */
+    static TCStringEncoder.Builder undisclosed() {
         return refusal().addPurposesConsent(1).addPurposesConsent(4).addVendorConsent(VENDOR);
     }
 

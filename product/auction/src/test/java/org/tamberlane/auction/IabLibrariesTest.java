@@ -9,6 +9,8 @@ import com.iab.gpp.encoder.section.Sections;
 import com.iabtcf.decoder.TCString;
 import com.iabtcf.encoder.TCStringEncoder;
 import com.iabtcf.v2.RestrictionType;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +25,7 @@ class IabLibrariesTest {
     private static final int VENDOR = 42;
     private static final int NATIONAL = 7;
     private static final int LAST_STATE = 22;
+    private static final Instant BEFORE_TCF_2_3 = Instant.parse("2026-02-28T00:00:00Z");
 
     // The library's names for the fields. No section has them all.
     private static final List<String> NOTICES = List.of(
@@ -109,7 +112,12 @@ class IabLibrariesTest {
             model.setFieldValue(2, "CmpId", 7);
             model.setFieldValue(2, "PolicyVersion", 5);
             model.setFieldValue(2, "IsServiceSpecific", true);
+
             boolean europe = grant(model, 2, "PurposeConsents", "VendorConsents", 1, 4);
+            // The encoder writes no disclosed vendors, and sets both times whenever another field is set.
+            for (String time : List.of("Created", "LastUpdated")) {
+                model.setFieldValue(2, time, BEFORE_TCF_2_3.atZone(ZoneOffset.UTC));
+            }
             boolean express = grant(model, 5, "PurposesExpressConsent", "VendorExpressConsent", 4);
             boolean implied = grant(model, 5, "PurposesImpliedConsent", "VendorImpliedConsent", 4);
             String text = model.encode();
@@ -133,6 +141,9 @@ class IabLibrariesTest {
 
     private String randomTcString() {
         TCStringEncoder.Builder builder = Consents.refusal().purposeOneTreatment(random.nextBoolean());
+        if (random.nextInt(4) > 0) {
+            builder.created(BEFORE_TCF_2_3).lastUpdated(BEFORE_TCF_2_3);
+        }
         IntStream.rangeClosed(1, 11).filter(_ -> random.nextInt(6) > 0).forEach(builder::addPurposesConsent);
         IntStream.rangeClosed(1, 11).filter(_ -> random.nextBoolean()).forEach(builder::addPurposesLITransparency);
         IntStream.of(randomVendors()).forEach(builder::addVendorConsent);
@@ -175,7 +186,8 @@ class IabLibrariesTest {
         return decoded.getPurposesConsent().containsAll(1, 4)
                 && decoded.getVendorConsent().contains(VENDOR)
                 && (decoded.getDisclosedVendors().isEmpty()
-                        || decoded.getDisclosedVendors().contains(VENDOR))
+                        ? decoded.getLastUpdated().equals(BEFORE_TCF_2_3)
+                        : decoded.getDisclosedVendors().contains(VENDOR))
                 && decoded.getPublisherRestrictions().stream()
                         .noneMatch(restriction -> Set.of(1, 4).contains(restriction.getPurposeId())
                                 && restriction.getRestrictionType() != RestrictionType.REQUIRE_CONSENT

@@ -9,6 +9,7 @@ import static org.tamberlane.auction.Consents.restriction;
 import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,9 +17,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
 class PrivacyTest {
+    private static final Instant BEFORE_TCF_2_3 = Instant.parse("2026-02-28T00:00:00Z");
     private static final Map<String, String> STRINGS = Map.ofEntries(
             Map.entry("<yes>", consent().encode()),
             Map.entry("<no>", refusal().encode()),
+            Map.entry("<undisclosed>", Consents.undisclosed().encode()),
+            Map.entry(
+                    "<old undisclosed>",
+                    Consents.undisclosed()
+                            .created(BEFORE_TCF_2_3)
+                            .lastUpdated(BEFORE_TCF_2_3)
+                            .encode()),
+            Map.entry(
+                    "<updated undisclosed>",
+                    Consents.undisclosed().created(BEFORE_TCF_2_3).encode()),
             Map.entry("<no vendor>", consent().clearVendorConsent().encode()),
             Map.entry(
                     "<other vendor>",
@@ -71,6 +83,11 @@ class PrivacyTest {
             'regs':{'gdpr':1}                                | 'consent':'<no purpose 4>'  | false
             'regs':{'gdpr':1}                                | 'consent':'<restricted>'    | false
             'regs':{'gdpr':1}                                | 'consent':'<global>'        | false
+            'regs':{'gdpr':1}                                | 'consent':'<undisclosed>'   | false
+            'regs':{'gdpr':1}                                | 'consent':'<undisclosed>.IAAA' | false
+            'regs':{'gdpr':1}                                | 'consent':'<updated undisclosed>' | false
+            'regs':{'gdpr':1}                                | 'consent':'<old undisclosed>' | true
+            'regs':{'gpp':'DBABMA~<undisclosed>'}            |                             | false
             'regs':{'gdpr':1}                                | 'consent':'<old policy>'    | false
             'regs':{'gdpr':1}                                | 'consent':'<no cmp>'        | false
             'regs':{'gdpr':1}                                | 'consent':'<yes>!'          | false

@@ -36,7 +36,8 @@ final class Untidier {
                 .forEach(field -> fields.add(string(field.getKey()) + ":" + value(field.getKey(), field.getValue())));
         for (String name : List.of("ext", "unknown")) {
             if (!node.has(name) && random.nextInt(3) == 0) {
-                fields.add(string(name) + " : " + DECOY);
+                fields.add(string(name) + " : "
+                        + (name.equals("ext") ? DECOY.replace("bidfloor", "w") : DECOY)); // ext may hold a floor
             }
         }
         for (String name : List.of("bidfloor", "pmp", "badv", "video", "geo", "secure", "cur")) {

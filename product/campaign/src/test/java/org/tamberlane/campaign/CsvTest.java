@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
+import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -202,6 +203,7 @@ class CsvTest {
                             texts)
             throws IOException {
         ObjectNode json = Samples.everyField().put("advertiser", texts.getFirst());
+        Assume.that(texts.stream().noneMatch(text -> text.strip().matches("--?"))); // which stand for no value
         texts.forEach(json.withObjectProperty("targeting").putArray("segments")::add);
         Campaign campaign = CampaignJson.read(json);
         List<String> cells =

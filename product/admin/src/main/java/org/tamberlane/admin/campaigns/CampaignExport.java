@@ -13,10 +13,12 @@ import java.util.stream.Stream;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.file.CampaignCells;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.meaning.Flaws;
 
 /** Sends many campaigns: as a file that imports back unchanged, or as a page of the list. */
 final class CampaignExport {
@@ -24,14 +26,19 @@ final class CampaignExport {
 
     private CampaignExport() {}
 
-    static void send(Stream<PackedCampaign> campaigns, Table.Format format, Reply reply) throws IOException {
+    static void send(Stream<PackedCampaign> campaigns, Table.Format format, boolean withWarnings, Reply reply)
+            throws IOException {
         OutputStream out = reply.stream(format.contentType());
-        new Table(format, CampaignCells.HEADINGS, out)
+        new Table(format, headings(withWarnings), out)
                 .byteOrderMark()
                 .headings()
                 .finish();
         var download = new Download<PackedCampaign>(
-                out, BATCH_BYTES, format == Table.Format.CSV ? CampaignExport::printCsv : CampaignExport::printLines);
+                out,
+                BATCH_BYTES,
+                format == Table.Format.CSV
+                        ? (batch, text) -> printCsv(batch, withWarnings, text)
+                        : (batch, text) -> printLines(batch, withWarnings, text));
         for (Iterator<PackedCampaign> each = campaigns.iterator(); each.hasNext(); ) {
             add(each.next(), download);
         }
@@ -66,21 +73,37 @@ final class CampaignExport {
         download.add(campaign, campaign.offer().length);
     }
 
-    private static void printCsv(List<PackedCampaign> campaigns, OutputStream text) throws IOException {
-        var table = new Table(Table.Format.CSV, CampaignCells.HEADINGS, text);
-        for (PackedCampaign campaign : campaigns) {
-            for (String cell : CampaignCells.of(campaign.unpack())) {
+    private static List<String> headings(boolean withWarnings) {
+        return withWarnings
+                ? Stream.concat(CampaignCells.HEADINGS.stream(), Stream.of("warnings"))
+                        .toList()
+                : CampaignCells.HEADINGS;
+    }
+
+    private static void printCsv(List<PackedCampaign> campaigns, boolean withWarnings, OutputStream text)
+            throws IOException {
+        var table = new Table(Table.Format.CSV, headings(withWarnings), text);
+        for (PackedCampaign packed : campaigns) {
+            Campaign campaign = packed.unpack();
+            for (String cell : CampaignCells.of(campaign)) {
                 table.text(cell);
+            }
+            if (withWarnings) {
+                table.text(String.join(
+                        " | ", CampaignView.warnings(Flaws.of(campaign)).findValuesAsText("detail")));
             }
         }
         table.finish();
     }
 
-    private static void printLines(List<PackedCampaign> campaigns, OutputStream text) throws IOException {
+    private static void printLines(List<PackedCampaign> campaigns, boolean withWarnings, OutputStream text)
+            throws IOException {
         SerializerProvider serializers = Json.MAPPER.getSerializerProviderInstance();
         try (JsonGenerator json = Json.MAPPER.createGenerator(text).setRootValueSeparator(null)) {
-            for (PackedCampaign campaign : campaigns) {
-                CampaignJson.write(campaign.unpack()).serialize(json, serializers);
+            for (PackedCampaign packed : campaigns) {
+                Campaign campaign = packed.unpack();
+                (withWarnings ? CampaignView.json(campaign) : CampaignJson.write(campaign))
+                        .serialize(json, serializers);
                 json.writeRaw('\n');
             }
         }

@@ -125,7 +125,7 @@ public record CampaignRoutes(Shards shards) {
             call.ticket().moveTo(Lane.PAGE, 0);
             CampaignExport.sendPage(campaigns.iterator(), limit, call.reply());
         } else {
-            CampaignExport.send(campaigns.limit(limit), format.get(), call.reply());
+            CampaignExport.send(campaigns.limit(limit), format.get(), flagged, call.reply());
         }
     }
 }

@@ -15,7 +15,7 @@ final class ExportCommand extends AdminCommand {
     @Option(names = "--status", paramLabel = "STATUS", description = "Only those that are active, paused or archived.")
     private @Nullable String status;
 
-    @Option(names = "--flagged", description = "Only those with a list or creative that can't work as it is written.")
+    @Option(names = "--flagged", description = "Only those that have warnings, with the warnings.")
     private boolean flagged;
 
     @Override

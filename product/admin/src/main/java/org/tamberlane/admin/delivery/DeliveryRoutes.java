@@ -22,6 +22,7 @@ import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.Traffic;
@@ -55,7 +56,7 @@ public record DeliveryRoutes(
         diagnosis
                 .obstacles()
                 .forEach(each -> problems.addObject().put("code", each.code()).put("detail", each.detail()));
-        json.set("warnings", CampaignView.warnings(Diagnosis.warnings(campaign)));
+        json.set("warnings", CampaignView.warnings(Flaws.of(campaign)));
         json.put("time_zone_edition", situation.zoneEdition());
         long sinceMillis = Math.max(standing.dayStartMillis(), funnels.startMillis());
         List<String> unknown = around.regionsThatAre(FleetView.RegionState.UNKNOWN);

@@ -10,13 +10,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.campaign.meaning.Entries;
-import org.tamberlane.campaign.meaning.Flaw;
-import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.node.config.ExchangeConfig;
@@ -58,22 +54,6 @@ final class Diagnosis {
     /** Those of its exchanges that the stop switch has stopped. */
     List<String> stoppedExchanges() {
         return stoppedExchanges;
-    }
-
-    /** What keeps it from some traffic, or from blocking some, without stopping it. */
-    static List<Flaw> warnings(Campaign campaign) {
-        List<Flaw> flaws = new ArrayList<>(Flaws.of(campaign));
-        List<Creative> creatives = campaign.offer().creatives();
-        for (int i = 0; i < creatives.size(); i++) {
-            if (Entries.categoriesOf(creatives.get(i)).isEmpty()) {
-                flaws.add(new Flaw(
-                        "creatives[" + i + "].categories",
-                        String.join(", ", creatives.get(i).categories()),
-                        "has no category code, so the creative does not bid where the request has bcat",
-                        false));
-            }
-        }
-        return flaws;
     }
 
     private void checkSchedule(Campaign campaign, Instant now) {

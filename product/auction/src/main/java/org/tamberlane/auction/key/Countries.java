@@ -3,6 +3,7 @@ package org.tamberlane.auction.key;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Locale;
+import java.util.Map;
 import org.tamberlane.auction.json.Text;
 
 /** Links the two- and three-letter codes of ISO 3166-1. */
@@ -16,10 +17,19 @@ public final class Countries {
             THREE_LETTER_KEYS.put(Kind.COUNTRY.hash(Text.of(code), 0, 2), key);
             TWO_LETTER_CODES.put(key, code);
         }
-        THREE_LETTER_KEYS.put(Kind.COUNTRY.hash(Text.of("UK"), 0, 2), Kind.COUNTRY.key("GBR"));
+        // The European Union's codes for two countries, and the usual ones for Kosovo, which has none in the standard.
+        Map.of("UK", "GBR", "EL", "GRC", "XK", "XKX")
+                .forEach((code, three) ->
+                        THREE_LETTER_KEYS.put(Kind.COUNTRY.hash(Text.of(code), 0, 2), Kind.COUNTRY.key(three)));
+        TWO_LETTER_CODES.put(Kind.COUNTRY.key("XKX"), "XK");
     }
 
     private Countries() {}
+
+    /** Whether a country is stated in a way that could mean any, such as by its name or by a code of another standard. */
+    public static boolean isUnclear(long countryKey) {
+        return countryKey != Kind.NO_KEY && !TWO_LETTER_CODES.containsKey(countryKey);
+    }
 
     /** Empty for an unknown country. */
     public static String twoLetterCode(long countryKey) {

@@ -142,7 +142,11 @@ public enum Kind {
         }
     }
 
-    private int start(Text value) {
+    boolean isPlain(Text value) {
+        return end(value, start(value)) != NOT_PLAIN;
+    }
+
+    int start(Text value) {
         int from = 0;
         while (from < value.length() && value.at(from) == ' ') {
             from++;

@@ -62,6 +62,15 @@ final class Bits {
         return read(1) == 1;
     }
 
+    /** The bit so many after the next, without moving on. */
+    boolean flagAhead(int distance) {
+        int start = position;
+        skip(distance);
+        boolean set = flag();
+        position = start;
+        return set;
+    }
+
     int read(int count) {
         return (int) readLong(count);
     }

@@ -15,6 +15,7 @@ public final class PrivacyPolicy {
     private final PrivacySignals signals;
     private final GppString gpp;
     private final TcString tcf = new TcString();
+    private final CanadaSection canada = new CanadaSection();
     private final UsSections us = new UsSections();
 
     public PrivacyPolicy(PrivacySignals signals) {
@@ -56,7 +57,7 @@ public final class PrivacyPolicy {
     private boolean sectionAllows(int id, int vendorId) {
         Text section = gpp.section(id);
         return switch (id) {
-            case TCF_CANADA -> tcf.allowsInCanada(section, vendorId);
+            case TCF_CANADA -> canada.allows(section, vendorId);
             case US_PRIVACY -> section.isEmpty() ? signals.hasUsPrivacy : UsSections.usPrivacyAllows(section);
             default -> us.allows(id, section);
         };

@@ -70,6 +70,18 @@ public final class BannerSlot extends Slot {
         return false;
     }
 
+    /** The highest floor of its own that applies to a size, or {@link Floor#UNSTATED}. */
+    public long floorCpmNanoUsd(int width, int height) {
+        long floor = ownFloor.flatCpmNanoUsd;
+        for (int i = 0; i < formats.size(); i++) {
+            Format format = formats.get(i);
+            if (format.floor.flatCpmNanoUsd > floor && format.takes(width, height)) {
+                floor = format.floor.flatCpmNanoUsd;
+            }
+        }
+        return floor;
+    }
+
     /** An exact size, or a ratio with a least width. */
     public static final class Format implements Pool.Item {
         public int width;
@@ -77,6 +89,7 @@ public final class BannerSlot extends Slot {
         private int widthRatio;
         private int heightRatio;
         private int minWidth;
+        private final Floor floor = new Floor();
 
         @Override
         public void clear() {
@@ -85,6 +98,7 @@ public final class BannerSlot extends Slot {
             widthRatio = 0;
             heightRatio = 0;
             minWidth = 0;
+            floor.clear();
         }
 
         public boolean isRatio() {
@@ -106,8 +120,16 @@ public final class BannerSlot extends Slot {
                     case WRATIO -> widthRatio = in.integer(0);
                     case HRATIO -> heightRatio = in.integer(0);
                     case WMIN -> minWidth = in.minimum();
-                    default -> in.skip();
+                    case EXT -> {
+                        for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+                            floor.read(inner, in);
+                        }
+                    }
+                    default -> floor.read(field, in);
                 }
+            }
+            if (!floor.inDollars) {
+                in.raiseDoubt();
             }
             return (width > 0 && height > 0) || isRatio();
         }

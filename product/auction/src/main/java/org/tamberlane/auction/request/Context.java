@@ -6,6 +6,7 @@ import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.key.Sites;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.privacy.PrivacyTerms;
@@ -17,6 +18,9 @@ public final class Context {
 
     /** What a block list is held against: the properties, the page's host and their parent domains. */
     public final KeySet blockableProperties = new KeySet();
+
+    /** Whether the page is a copy that does not say whose. */
+    public boolean hidesSite;
 
     /** With their parents. */
     public final KeySet categories = new KeySet();
@@ -78,6 +82,7 @@ public final class Context {
         siteDomain = Kind.NO_KEY;
         appBundle = Kind.NO_KEY;
         blockableProperties.clear();
+        hidesSite = false;
         categories.clear();
         segments.clear();
         operatingSystem = Kind.NO_KEY;
@@ -113,7 +118,7 @@ public final class Context {
             switch (field) {
                 case DOMAIN, PAGE -> {
                     Text domain = in.text();
-                    Kind.PROPERTY.addWithParents(domain, blockableProperties);
+                    hidesSite |= !Sites.addBlockable(domain, blockableProperties);
                     if (field == Field.DOMAIN && !isApp) {
                         siteDomain = Kind.PROPERTY.key(domain);
                     }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 
@@ -19,10 +20,14 @@ public final class CreativeLimits {
     public final KeySet allowedLanguages = new KeySet();
     public int categoryTaxonomy;
 
+    /** Whether {@code bcat} has only {@link IabCodes}. */
+    public boolean blocksOnlyIabCodes;
+
     private int untidyBytes;
 
     void clear() {
         untidyBytes = 0;
+        blocksOnlyIabCodes = true;
         blockedCategories.clear();
         parentsOfBlockedCategories.clear();
         allowedCategories.clear();
@@ -34,7 +39,10 @@ public final class CreativeLimits {
 
     void read(Field field, JsonValues in) {
         switch (field) {
-            case BCAT -> readList(in, Kind.CATEGORY, blockedCategories, parentsOfBlockedCategories);
+            case BCAT -> {
+                readList(in, Kind.CATEGORY, blockedCategories, parentsOfBlockedCategories);
+                blocksOnlyIabCodes = IabCodes.areAll(blockedCategories);
+            }
             case ACAT -> readList(in, Kind.CATEGORY, allowedCategories, null);
             case CATTAX -> categoryTaxonomy = Math.max(in.integer(0), CONTENT_TAXONOMY_1);
             case BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);

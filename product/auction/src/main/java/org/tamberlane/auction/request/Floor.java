@@ -5,7 +5,7 @@ import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
 
 /**
- * The least that an imp, a video or audio slot, or a deal accepts, in nano-dollars per thousand impressions. Amounts are
+ * The least that an imp, one of its formats or sizes, or a deal accepts, in nano-dollars per thousand impressions. Amounts are
  * rounded up, so comparing a whole price with one gives the exact answer.
  */
 public final class Floor {
@@ -15,7 +15,7 @@ public final class Floor {
 
     public boolean inDollars;
 
-    /** {@code bidfloor}, or {@link #UNSTATED}. */
+    /** The highest {@code bidfloor}, or {@link #UNSTATED}. */
     public long flatCpmNanoUsd;
 
     private long cpmNanoUsdPerSecond;
@@ -52,10 +52,10 @@ public final class Floor {
 
     void read(Field field, JsonValues in) {
         switch (field) {
-            case BIDFLOOR -> flatCpmNanoUsd = Math.max(UNSTATED, in.decimal(NANO_DECIMALS, UNSTATED));
+            case BIDFLOOR -> flatCpmNanoUsd = Math.max(flatCpmNanoUsd, in.decimal(NANO_DECIMALS, UNSTATED));
             case BIDFLOORCUR -> {
                 Text currency = in.text();
-                inDollars = currency.isEmpty() || currency.is("usd");
+                inDollars &= currency.isEmpty() || currency.is("usd");
             }
             case MINCPMPERSEC -> cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
             case DURFLOORS -> {

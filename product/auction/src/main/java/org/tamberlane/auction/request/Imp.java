@@ -51,6 +51,11 @@ public final class Imp implements Pool.Item {
         return Math.clamp(Math.ceilDiv(displayWallMillis - wallMillis, 1000), expirySeconds, Integer.MAX_VALUE);
     }
 
+    /** The last moment at which the ad may be shown, as far as the imp says. */
+    public long latestShowingMillis(long wallMillis) {
+        return Math.max(displayWallMillis, wallMillis + 1000L * expirySeconds);
+    }
+
     /** The largest multiplier that it states for a creative of this length, or 0. */
     long statedMillionths(int durationSeconds) {
         long bySlot = durationSeconds == 0
@@ -68,7 +73,7 @@ public final class Imp implements Pool.Item {
                 case VIDEO -> video.read(in);
                 case AUDIO -> audio.read(in);
                 case NATIVE -> nativeSlot.read(in, embedded);
-                case BIDFLOOR, BIDFLOORCUR -> floor.read(field, in);
+
                 case PMP -> marketplace.read(in);
                 case SECURE -> secure = in.flag();
                 case EXP -> expirySeconds = in.minimum();
@@ -83,11 +88,13 @@ public final class Imp implements Pool.Item {
         understood = in.endPart(outer) && quantity.understood;
     }
 
-    /** Before OpenRTB 2.6, these stood in {@code ext}. */
+    /** These may stand in {@code ext} too. */
     private void readBillingTerm(Field field, JsonValues in) {
         if (field == Field.DT || field == Field.DISPLAYTIME) {
             long time = Math.max(0, in.decimal(0, 0));
             displayWallMillis = Math.max(displayWallMillis, time < LEAST_EPOCH_MILLIS ? time * 1000 : time);
+        } else if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
+            floor.read(field, in);
         } else {
             quantity.readInImp(field, in);
         }

@@ -12,6 +12,9 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
     /** Whether it is present, complete enough to fill, and has no restriction that can't be evaluated. */
     public boolean offered;
 
+    /** Some exchanges give each format a {@code bidfloor}, in it or in its {@code ext}. */
+    public final Floor ownFloor = new Floor();
+
     private final Quantity quantity = new Quantity();
 
     long statedMillionths(int durationSeconds) {
@@ -20,6 +23,7 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
 
     void clear() {
         quantity.clear();
+        ownFloor.clear();
         blockedAttributes.clear();
         apis.clear();
     }
@@ -28,12 +32,23 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
         switch (field) {
             case BATTR -> CommonValues.readCodes(in, blockedAttributes);
             case API -> CommonValues.readCodes(in, apis);
-            default -> {
-                quantity.read(field, in);
-                if (!quantity.understood) {
-                    in.raiseDoubt();
+            case EXT -> {
+                for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+                    readTerm(inner, in);
                 }
             }
+            default -> readTerm(field, in);
+        }
+    }
+
+    private void readTerm(Field field, JsonValues in) {
+        if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
+            ownFloor.read(field, in);
+        } else {
+            quantity.read(field, in);
+        }
+        if (!quantity.understood || !ownFloor.inDollars) {
+            in.raiseDoubt();
         }
     }
 }

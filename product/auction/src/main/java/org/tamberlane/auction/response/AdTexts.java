@@ -11,6 +11,7 @@ import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.rules.Declarations;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
 
@@ -153,7 +154,7 @@ public final class AdTexts {
 
     private static String writeMedia(int markupType, Creative.Media media, JsonOutput out) {
         out.raw(",\"mtype\":").number(markupType);
-        out.raw(",\"dur\":").number(media.durationSeconds());
+        out.raw(",\"dur\":").number(Durations.of(media).longestSeconds());
         out.raw(",\"protocol\":").number(media.protocol());
         return media.markup();
     }

@@ -8,8 +8,11 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.CreativeLimits;
 import org.tamberlane.auction.request.Floor;
 import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.auction.request.Slot;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.Durations;
+import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
 
@@ -38,13 +41,18 @@ final class Ad {
     /** One key, or none if the language is unstated. */
     private static final int LANGUAGE = 7;
 
+    /** Its categories can't be held against any {@code bcat}. */
+    private static final int UNCLEAR_CATEGORY = 8;
+
     private Ad() {}
 
     static void write(Creative creative, Clauses out) {
         int ad = switch (creative.format()) {
             case Creative.Banner _ -> out.open(BANNER, 0);
-            case Creative.Video video -> out.open(VIDEO, video.media().durationSeconds());
-            case Creative.Audio audio -> out.open(AUDIO, audio.media().durationSeconds());
+            case Creative.Video video ->
+                out.open(VIDEO, Durations.of(video.media()).longestSeconds());
+            case Creative.Audio audio ->
+                out.open(AUDIO, Durations.of(audio.media()).longestSeconds());
             case Creative.Native _ -> out.open(NATIVE, 0);
         };
         int ofFormat = out.open(OF_FORMAT, 0);
@@ -63,12 +71,7 @@ final class Ad {
     static boolean fits(long[] words, int ad, @Nullable NativeAssets assets, Opportunity opportunity, Fit fit) {
         Imp imp = opportunity.imp;
         int format = Clauses.code(words[ad]);
-        Slot slot = switch (format) {
-            case BANNER -> imp.banner;
-            case VIDEO -> imp.video;
-            case AUDIO -> imp.audio;
-            default -> imp.nativeSlot;
-        };
+        Slot slot = slot(format, imp);
         if (!slot.offered) {
             return false;
         }
@@ -89,14 +92,25 @@ final class Ad {
         return Clauses.operand(words[ad]);
     }
 
-    /** A floor for a video's or audio spot's duration takes the place of the imp's. */
-    static long openFloorCpmNanoUsd(long[] words, int ad, Imp imp) {
-        long floor = switch (Clauses.code(words[ad])) {
-            case VIDEO -> imp.video.floor.cpmNanoUsd(durationSeconds(words, ad));
-            case AUDIO -> imp.audio.floor.cpmNanoUsd(durationSeconds(words, ad));
-            default -> Floor.UNSTATED;
+    /** A floor for a video's or audio spot's duration takes the place of the imp's. The format's own holds beside either. */
+    static long openFloorCpmNanoUsd(long[] words, int ad, Imp imp, Fit fit) {
+        int format = Clauses.code(words[ad]);
+        long byDuration = slot(format, imp) instanceof MediaSlot media
+                ? media.floor.cpmNanoUsd(durationSeconds(words, ad))
+                : Floor.UNSTATED;
+        long ofFormat = format == BANNER
+                ? imp.banner.floorCpmNanoUsd(fit.width, fit.height)
+                : slot(format, imp).ownFloor.flatCpmNanoUsd;
+        return Math.max(ofFormat, byDuration != Floor.UNSTATED ? byDuration : imp.floor.flatCpmNanoUsd);
+    }
+
+    private static Slot slot(int format, Imp imp) {
+        return switch (format) {
+            case BANNER -> imp.banner;
+            case VIDEO -> imp.video;
+            case AUDIO -> imp.audio;
+            default -> imp.nativeSlot;
         };
-        return floor != Floor.UNSTATED ? floor : imp.floor.flatCpmNanoUsd;
     }
 
     static boolean isAmong(long[] words, int ad, KeySet allowedAdvertisers) {
@@ -128,6 +142,9 @@ final class Ad {
             }
         }
         out.close(categories);
+        if (!Entries.hasOnlyIabCodes(creative)) {
+            out.open(UNCLEAR_CATEGORY, 0);
+        }
         int language = out.open(LANGUAGE, 0);
         if (creative.language() != null) {
             out.add(out.key(Kind.LANGUAGE, creative.language()));
@@ -147,6 +164,7 @@ final class Ad {
                 case APP -> !limits.blockedApps.containsAny(words, from, to);
                 case DOMAINS -> !limits.blockedAdvertisers.containsAny(words, from, to);
                 case CATEGORIES -> hasAllowedCategories(words, clause, limits);
+                case UNCLEAR_CATEGORY -> limits.blockedCategories.isEmpty();
                 case LANGUAGE ->
                     limits.allowedLanguages.isEmpty() || limits.allowedLanguages.containsAny(words, from, to);
                 default -> throw new IllegalStateException("not a creative's clause");
@@ -174,6 +192,8 @@ final class Ad {
             }
         }
         // An ad that states no category could be in any.
-        return limits.categoryTaxonomy == Clauses.operand(words[clause]) && end > clause + 1;
+        return limits.blocksOnlyIabCodes
+                && limits.categoryTaxonomy == Clauses.operand(words[clause])
+                && end > clause + 1;
     }
 }

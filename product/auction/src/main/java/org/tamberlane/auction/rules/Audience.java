@@ -6,11 +6,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.key.Countries;
+import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.meaning.Entries;
+import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.campaign.meaning.PropertyNames;
 
 /** A campaign's targeting and flight, as {@link Clauses}. */
@@ -39,6 +42,9 @@ public final class Audience {
     private static final int PROVIDERS_SEGMENTS = 16;
     private static final int BLOCKED_PROVIDERS_SEGMENTS = 17;
 
+    /** It blocks a code of another taxonomy, under which any of a site's categories could lie. */
+    private static final int NO_CATEGORY = 18;
+
     private Audience() {}
 
     static void write(Offer offer, Clauses out) {
@@ -59,6 +65,9 @@ public final class Audience {
         out.keys(PROPERTIES, Kind.PROPERTY, targeting.properties(), PropertyNames::targeted);
         out.keys(BLOCKED_COUNTRIES, Kind.COUNTRY, targeting.blockedCountries());
         out.keys(BLOCKED_CATEGORIES, Kind.CATEGORY, targeting.blockedCategories(), Entries::categories);
+        if (Flaws.blocksOtherCodes(targeting)) {
+            out.open(NO_CATEGORY, 0);
+        }
         if (SegmentLists.nameProviders(targeting.segments())) {
             SegmentLists.writeWithProviders(PROVIDERS_SEGMENTS, targeting.segments(), false, out);
         }
@@ -88,19 +97,27 @@ public final class Audience {
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange());
                 case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
-                case FLIGHT -> opportunity.wallMillis >= words[from] && opportunity.wallMillis < words[from + 1];
-                case HOURS -> {
-                    int hour = opportunity.hourOfWeek(Objects.requireNonNull(zone));
-                    yield (words[from + hour / Long.SIZE] >>> hour & 1) != 0;
-                }
-                case BLOCKED_COUNTRIES -> !has(words, from, to, context.place().country);
-                case BLOCKED_CATEGORIES -> !context.categories.containsAny(words, from, to);
+                case FLIGHT ->
+                    opportunity.wallMillis >= words[from] && opportunity.latestShowingMillis < words[from + 1];
+                case HOURS ->
+                    hasHour(words, from, opportunity.hourOfWeek(Objects.requireNonNull(zone)))
+                            && (opportunity.latestShowingMillis == opportunity.wallMillis
+                                    || hasHour(
+                                            words,
+                                            from,
+                                            Opportunity.hourOfWeek(zone, opportunity.latestShowingMillis)));
+                case BLOCKED_COUNTRIES ->
+                    !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
+                case NO_CATEGORY -> context.categories.isEmpty();
+                case BLOCKED_CATEGORIES ->
+                    IabCodes.areAll(context.categories) && !context.categories.containsAny(words, from, to);
                 case BLOCKED_SEGMENTS ->
                     context.showsAllSegments() && !context.segments.ids.containsAny(words, from, to);
                 case BLOCKED_PROVIDERS_SEGMENTS ->
                     context.showsAllSegments()
                             && !context.segments.withProviders().containsAny(words, from, to);
-                case BLOCKED_PROPERTIES -> !context.blockableProperties.containsAny(words, from, to);
+                case BLOCKED_PROPERTIES ->
+                    !context.hidesSite && !context.blockableProperties.containsAny(words, from, to);
                 default -> throw new IllegalStateException("not an audience's clause");
             };
             if (!holds) {
@@ -123,6 +140,10 @@ public final class Audience {
             }
         }
         return bits;
+    }
+
+    private static boolean hasHour(long[] words, int week, int hour) {
+        return (words[week + hour / Long.SIZE] >>> hour & 1) != 0;
     }
 
     private static boolean has(long[] words, int from, int to, long key) {

@@ -77,7 +77,7 @@ public final class CampaignRules {
         fit.deal = null;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
         if (!namesDeals) {
-            return opportunity.hasOpenAuction() && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp), fit);
+            return opportunity.hasOpenAuction() && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
         }
         int deals = find(Audience.DEALS);
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
@@ -98,7 +98,8 @@ public final class CampaignRules {
         }
         long floor = deal.floor.cpmNanoUsd(fit.durationSeconds);
         if (floor == Floor.UNSTATED) {
-            return opportunity.imp.floor.inDollars && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp), fit);
+            return opportunity.imp.floor.inDollars
+                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
         }
         if (!meets(floor, fit)) {
             return false;

@@ -6,6 +6,7 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.Durations;
 
 /** What is particular to a video or an audio spot, as {@link Clauses}. */
 final class MediaAd {
@@ -31,7 +32,11 @@ final class MediaAd {
 
     static void write(Creative.Media media, Creative.@Nullable Video video, Clauses out) {
         out.keys(MIMES, Kind.MIME, media.mimes());
-        out.open(DURATION, media.durationSeconds());
+        Durations durations = Durations.of(media);
+        out.open(DURATION, durations.longestSeconds());
+        if (durations.shortestSeconds() != durations.longestSeconds()) {
+            out.open(DURATION, durations.shortestSeconds());
+        }
         out.open(PROTOCOL, media.protocol());
         writeDelivery(media, out);
         if (media.bitrateKbps() != 0) {

@@ -22,6 +22,7 @@ public final class Opportunity {
     public Marketplace marketplace = new Marketplace();
     public long seat;
     public long wallMillis;
+    public long latestShowingMillis;
 
     private final Text setting = new Text();
     private String exchangeName = "";
@@ -43,6 +44,7 @@ public final class Opportunity {
 
     public void select(Imp next) {
         imp = next;
+        latestShowingMillis = next.latestShowingMillis(wallMillis);
         marketplace = request.marketplace(next);
     }
 
@@ -81,11 +83,15 @@ public final class Opportunity {
         }
         int hour = hourOfWeekByZone.getOrDefault(zone, -1);
         if (hour < 0) {
-            Instant now = Instant.ofEpochMilli(wallMillis);
-            long localSeconds = now.getEpochSecond() + zone.getOffset(now).getTotalSeconds();
-            hour = Math.floorMod(Math.floorDiv(localSeconds, SECONDS_PER_HOUR) + EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK);
+            hour = hourOfWeek(zone, wallMillis);
             hourOfWeekByZone.put(zone, hour);
         }
         return hour;
+    }
+
+    static int hourOfWeek(ZoneRules zone, long epochMillis) {
+        Instant time = Instant.ofEpochMilli(epochMillis);
+        long localSeconds = time.getEpochSecond() + zone.getOffset(time).getTotalSeconds();
+        return Math.floorMod(Math.floorDiv(localSeconds, SECONDS_PER_HOUR) + EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK);
     }
 }

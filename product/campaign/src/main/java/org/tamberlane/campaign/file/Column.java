@@ -34,6 +34,9 @@ record Column(String field, Kind kind, boolean optional) {
     /** All of the targeting in one cell, which is read but never written. */
     static final Column TARGETING = new Column("targeting", Kind.JSON, true);
 
+    /** An export of flagged campaigns has it, and an import ignores it. */
+    static final Column WARNINGS = new Column("warnings", Kind.TEXT, false);
+
     static final List<Column> EXPORTED = List.of(
             ID,
             new Column("version", Kind.NUMBER, false),
@@ -91,6 +94,7 @@ record Column(String field, Kind kind, boolean optional) {
             columns.put(bare(column.path()), column);
         }
         columns.put(TARGETING.field, TARGETING);
+        columns.put(WARNINGS.field, WARNINGS);
         return columns;
     }
 

@@ -8,22 +8,47 @@ import org.jspecify.annotations.Nullable;
 /** Knows text that a spreadsheet or a wrong encoding has damaged. Each answer reads on from a field's name. */
 final class Damage {
     /** As in #N/A, #NV, #BEZUG!, ##### and Err:502. Each language has its own. */
-    private static final Pattern ERROR_VALUE =
-            Pattern.compile("#[¡¿]?\\p{Lu}[\\p{Lu}/0_. ]*[!?]?|#{2,}|(?:Err|Fehler):\\d{3}");
+    private static final Pattern ERROR_VALUE = Pattern.compile(
+            "#[¡¿]?\\p{Lu}[\\p{Lu}/0_. ]*[!?]?|#N/A\\b.*|#(?:Error|Fehler|Erreur)|#{2,}|(?:Err|Fehler):\\d{3}");
+
+    /** In place of a character that an encoding lacked. In a URL it may start the query. */
+    private static final Pattern QUESTION_MARK = Pattern.compile("[^/=?]*+\\?[^=]*+");
 
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d+");
-    private static final Set<String> PLACEHOLDERS =
-            Set.of("n/a", "na", "nan", "null", "none", "undefined", "true", "false", "0", "-");
+    private static final Set<String> PLACEHOLDERS = Set.of(
+            "n/a",
+            "n.a.",
+            "na",
+            "nan",
+            "null",
+            "(null)",
+            "nil",
+            "none",
+            "undefined",
+            "true",
+            "false",
+            "0",
+            "-",
+            "--",
+            "–",
+            "—",
+            "?",
+            "tbd",
+            "todo",
+            "loading",
+            "pending",
+            "error",
+            "(blank)",
+            "(empty)");
 
-    /** How Windows-1252 shows the bytes 80 to BF, which continue a character in UTF-8. */
-    private static final String TAIL = "[\\x{80}-\\x{bf}€‚ƒ„…†‡ˆ‰Š‹ŒŽ‘’“”•–—˜™š›œžŸ]";
+    private static final int LONGEST_PLACEHOLDER = "undefined".length();
 
-    private static final Pattern MISREAD_CHARACTER =
-            Pattern.compile("[ÂÃÄÅÆÈÎÏÐÑÒÕÖ×ØÙÚÛ]" + TAIL + "|[à-ï]" + TAIL + "{2}|ð" + TAIL + "{3}");
+    /** Spelt just so, these are also places or ids. */
+    private static final Set<String> REAL_NAMES = Set.of("NA", "Nan", "None", "0", "true", "false");
 
-    /** A lost character, a Latin letter misread in any text, or one misread as Mac Roman. */
-    private static final Pattern SURELY_MISREAD =
-            Pattern.compile("\\ufffd|ï¿½|\\p{Ll}Ã|â€" + TAIL + "|\\p{L}√[º§∂ü©®†°≠≥∫±ß£]");
+    private static final String GARBLED =
+            "is garbled, as UTF-8 is when read in another encoding; open the file as UTF-8";
+    private static final String MISSING = "stands for a missing value; to remove a list, leave it empty";
 
     private Damage() {}
 
@@ -36,23 +61,36 @@ final class Damage {
         if (text.indexOf('+') > 0 && ROUNDED_NUMBER.matcher(text).matches()) {
             return "is a number that a spreadsheet has rounded; format the cell as text and enter it again";
         }
-        return ofText(text);
+        if (text.endsWith("...") || text.endsWith("…")) {
+            return "ends in dots, as a cell does that is still loading or was cut short";
+        }
+        return Misreading.showsInName(text) ? GARBLED : null;
+    }
+
+    /** For an entry of any list. */
+    static @Nullable String ofEntry(String text) {
+        String damage = ofCell(text);
+        if (damage != null) {
+            return damage;
+        }
+        if (isPlaceholder(text) && !REAL_NAMES.contains(text)) {
+            return MISSING;
+        }
+        return text.indexOf('?') >= 0 && QUESTION_MARK.matcher(text).matches()
+                ? "has a question mark, as where a character was lost; save the file as UTF-8"
+                : null;
     }
 
     /** For a list whose values are never such words. */
     static @Nullable String ofPlaceholder(String text) {
-        return text.length() <= "undefined".length() && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT))
-                ? "stands for a missing value; to remove a list, leave it empty"
-                : null;
+        return isPlaceholder(text) ? MISSING : null;
+    }
+
+    private static boolean isPlaceholder(String text) {
+        return text.length() <= LONGEST_PLACEHOLDER && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
     }
 
     static @Nullable String ofText(String text) {
-        if (Entries.isAscii(text)) {
-            return null;
-        }
-        // A real text can hold such a run by chance, but then has other letters outside ASCII too.
-        boolean garbled = Entries.isAscii(MISREAD_CHARACTER.matcher(text).replaceAll(""))
-                || SURELY_MISREAD.matcher(text).find();
-        return garbled ? "is garbled, as UTF-8 is when read in another encoding; open the file as UTF-8" : null;
+        return Misreading.shows(text) ? GARBLED : null;
     }
 }

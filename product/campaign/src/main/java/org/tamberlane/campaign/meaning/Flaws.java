@@ -52,6 +52,7 @@ public final class Flaws {
         checkList(path, "blocked_properties", targeting.blockedProperties(), stated(PropertyNames::blocked));
         checkList(path, "categories", targeting.categories(), stated(Entries::categories));
         checkList(path, "blocked_categories", targeting.blockedCategories(), stated(Entries::categories));
+        checkBlockedCodes(path, targeting.blockedCategories());
         checkList(path, "segments", targeting.segments(), Entries::name);
         checkList(path, "blocked_segments", targeting.blockedSegments(), Flaws::oneId);
         checkList(path, "exchanges", targeting.exchanges(), Entries::name);
@@ -64,6 +65,15 @@ public final class Flaws {
                 creative.domain(),
                 PropertyNames.targeted(creative.domain()).fault());
         checkList(path, "categories", creative.categories(), stated(Entries::categories));
+        if (!Entries.hasOnlyIabCodes(creative)) {
+            warn(
+                    path + "categories",
+                    String.join(", ", creative.categories()),
+                    (Entries.categoriesOf(creative).isEmpty()
+                                    ? "has no category code"
+                                    : "has codes other than those of taxonomy 1, such as IAB7-39")
+                            + ", so the creative does not bid where the request has bcat");
+        }
         if (creative.appBundle() != null) {
             add(
                     path + "app_bundle",
@@ -72,19 +82,45 @@ public final class Flaws {
         }
         switch (creative.format()) {
             case Creative.Banner banner -> checkMarkup(path + "markup", banner.markup());
-            case Creative.Video video ->
-                checkMarkup(path + "markup", video.media().markup());
-            case Creative.Audio audio ->
-                checkMarkup(path + "markup", audio.media().markup());
+            case Creative.Video video -> checkMedia(path, video.media());
+            case Creative.Audio audio -> checkMedia(path, audio.media());
             case Creative.Native ad -> checkNative(path, ad);
         }
         if (creative.secure()) {
             HttpLoads.first(creative)
-                    .ifPresent(url -> found.add(new Flaw(
+                    .ifPresent(url -> warn(
                             path + "markup",
                             url,
-                            "is loaded over http, so the creative does not bid where the request says secure: 1",
-                            false)));
+                            "is loaded over http, so the creative does not bid where the request says secure: 1"));
+        }
+    }
+
+    private void checkBlockedCodes(String path, List<String> entries) {
+        for (int i = 0; i < entries.size(); i++) {
+            String entry = entries.get(i);
+            Reading reading = stated(Entries::categories).apply(entry);
+            if (Damage.ofEntry(entry) == null
+                    && reading.fault() == null
+                    && !reading.values().stream().allMatch(Entries::isIabCode)) {
+                warn(
+                        path + "blocked_categories[" + i + "]",
+                        entry,
+                        reading.values().stream().anyMatch(Entries::isOtherCode)
+                                ? "is not a code of taxonomy 1, so the campaign does not bid where the request states a category"
+                                : "is not a code such as IAB7-39, so it blocks nothing");
+            }
+        }
+    }
+
+    private void checkMedia(String path, Creative.Media media) {
+        checkMarkup(path + "markup", media.markup());
+        Durations durations = Durations.of(media);
+        if (durations.shortestSeconds() != durations.longestSeconds()) {
+            warn(
+                    path + "duration",
+                    Integer.toString(media.durationSeconds()),
+                    "differs from a Duration in the markup, so the creative bids only where both %d and %d seconds are allowed"
+                            .formatted(durations.shortestSeconds(), durations.longestSeconds()));
         }
     }
 
@@ -120,7 +156,7 @@ public final class Flaws {
 
     private void checkList(String path, String list, List<String> entries, Function<String, Reading> reader) {
         for (int i = 0; i < entries.size(); i++) {
-            String damage = Damage.ofCell(entries.get(i));
+            String damage = Damage.ofEntry(entries.get(i));
             String fault =
                     damage != null ? damage : reader.apply(entries.get(i)).fault();
             if (fault != null) {
@@ -135,11 +171,25 @@ public final class Flaws {
         }
     }
 
+    private void warn(String field, String value, String reason) {
+        found.add(new Flaw(field, value, reason, false));
+    }
+
     private static Function<String, Reading> stated(Function<String, Reading> reader) {
         return entry -> {
             String placeholder = Damage.ofPlaceholder(entry);
             return placeholder != null ? Reading.unusable(placeholder) : reader.apply(entry);
         };
+    }
+
+    /** Whether it blocks a code that can't be compared with the first taxonomy's. A damaged entry is no code. */
+    public static boolean blocksOtherCodes(Targeting targeting) {
+        return targeting.blockedCategories().stream()
+                .filter(entry -> !Entries.isIabCode(entry)
+                        && Damage.ofEntry(entry) == null
+                        && Damage.ofPlaceholder(entry) == null)
+                .flatMap(entry -> Entries.categories(entry).values().stream())
+                .anyMatch(Entries::isOtherCode);
     }
 
     /** An id may hold any character, so it can't be split. */

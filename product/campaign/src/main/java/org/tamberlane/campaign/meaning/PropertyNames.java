@@ -16,6 +16,7 @@ public final class PropertyNames {
     private static final int MAX_NAME_LENGTH = 255;
     private static final int MAX_ADDRESS_LENGTH = 2048;
     private static final int MAX_ENCODINGS = 3;
+    private static final int MAX_COPIES = 3;
 
     /** What browsers use. {@link java.net.IDN} is older, and turns straße.example into another domain. */
     private static final IDNA UTS_46 = IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_ASCII);
@@ -35,14 +36,39 @@ public final class PropertyNames {
     private static final String NO_NAME = "is not a domain or an app bundle";
 
     /** One name, with what surrounded it. The name is empty if there is none. */
-    private record Address(String name, boolean wildcard, boolean path) {}
+    private record Address(String name, boolean wildcard, String rest) {
+        static final Address NONE = new Address("", false, "");
+
+        boolean path() {
+            return !rest.isEmpty() && !rest.equals("/") && !rest.equals("/*");
+        }
+    }
 
     private PropertyNames() {}
 
     /** The host of a URL or domain, in ASCII and without {@code www.}, or else the empty text. */
     public static String host(String address) {
-        String start = address.substring(0, Math.min(address.length(), MAX_ADDRESS_LENGTH));
-        return parse(tidy(start).strip()).name();
+        return parseStart(address).name();
+    }
+
+    /** The hosts behind an address that is one of the {@link PageCopies}. The last is empty if the copy hides it. */
+    public static List<String> originals(String address) {
+        return originals(parseStart(address));
+    }
+
+    private static List<String> originals(Address copy) {
+        List<String> hosts = new ArrayList<>();
+        Address address = copy;
+        for (String original; (original = PageCopies.original(address.name(), address.rest())) != null; ) {
+            address = hosts.size() < MAX_COPIES ? parse(original) : Address.NONE;
+            hosts.add(address.name());
+        }
+        return hosts;
+    }
+
+    private static Address parseStart(String address) {
+        return parse(tidy(address.substring(0, Math.min(address.length(), MAX_ADDRESS_LENGTH)))
+                .strip());
     }
 
     /** A block covers a whole site and its subdomains, so a path or a leading {@code *.} takes nothing from it. */
@@ -65,7 +91,7 @@ public final class PropertyNames {
             if (part.isEmpty()) {
                 continue;
             }
-            Address address = part.length() > MAX_ADDRESS_LENGTH ? new Address("", false, false) : parse(part);
+            Address address = part.length() > MAX_ADDRESS_LENGTH ? Address.NONE : parse(part);
             Matcher store = STORE_PAGE.matcher(address.path() ? part : "");
             if (store.find()) {
                 names.add(store.group(1) != null ? store.group(1) : store.group(2));
@@ -78,6 +104,9 @@ public final class PropertyNames {
                 fault = "has a wildcard, but each subdomain to buy must be listed";
             } else {
                 names.add(address.name());
+                if (blocks && address.path()) {
+                    originals(address).stream().filter(host -> !host.isEmpty()).forEach(names::add);
+                }
             }
         }
         // "Bad TV" is a title, not two names.
@@ -115,11 +144,10 @@ public final class PropertyNames {
         }
         Matcher address = ADDRESS.matcher(decoded.strip());
         if (!address.matches() || address.group("host").length() > MAX_NAME_LENGTH) {
-            return new Address("", false, false);
+            return Address.NONE;
         }
         String path = address.group("path");
-        return new Address(
-                name(address.group("host")), address.group("wildcard") != null, path != null && !path.matches("/\\*?"));
+        return new Address(name(address.group("host")), address.group("wildcard") != null, path == null ? "" : path);
     }
 
     private static String name(String host) {
