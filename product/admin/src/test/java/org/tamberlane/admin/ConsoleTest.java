@@ -96,7 +96,7 @@ class ConsoleTest {
         awaitText("tbody", MARKUP);
         click("tbody a");
         awaitText(".money", "Free\n$100.00");
-        awaitText(".verdict", "No request has matched");
+        awaitText(".verdict", "No sampled request has matched");
         assertThat(browser.findElements(By.id("markup"))).isEmpty();
         assertThat(text("body")).doesNotContain("Sign in");
 

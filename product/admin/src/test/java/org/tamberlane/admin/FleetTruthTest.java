@@ -67,9 +67,24 @@ class FleetTruthTest {
     }
 
     @Test
+    void aRareMatchIsStillTheReasonAfterMinutesWithoutASample() {
+        fleet.match("a", 0, 64);
+        fleet.pass(200);
+        assertThat(verdict())
+                .isEqualTo(
+                        "not_bidding: It is not bidding: its last sampled match, 200 s ago, went to one of our campaigns that bids more.");
+
+        api.put(campaign("b"));
+        assertThat(api.get("/v1/campaigns/b/funnel").text("summary")).startsWith("No sampled request has matched");
+        api.match("b", 0, 0, 64);
+        fleet.pass(30);
+        assertThat(api.get("/v1/campaigns/b/funnel").text("summary")).endsWith("was held back by pacing.");
+    }
+
+    @Test
     void aCampaignStopsSayingThatItBidsWithinSeconds() {
         fleet.pass(6);
-        assertThat(verdict()).startsWith("not_bidding: No request has matched its targeting");
+        assertThat(verdict()).startsWith("not_bidding: It last bid 6 s ago.");
         fleet.match("a", 0, 1);
         assertThat(verdict()).startsWith("not_bidding").contains("campaigns that bid more");
         fleet.traffic = Traffic.NONE;

@@ -20,6 +20,8 @@ import org.tamberlane.status.Reporter;
  * reason is taken from the books as the counts arrive.
  */
 public final class Funnels {
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long MINUTE_MILLIS = 60_000;
 
     /** Beyond the waits of a bidder and its broker, since their seconds and this node's start at different times. */
@@ -55,8 +57,13 @@ public final class Funnels {
         }
     }
 
-    /** The recent counts of just those stages that are still growing. */
-    record Lately(Stages stages, long secondsSinceBid) {}
+    /**
+     * What has become of a campaign's matches of late.
+     *
+     * @param stages the recent counts of just those stages that are still growing
+     * @param lastMiss 1 for the stage, other than a bid, that grew last; a sample may take minutes to show a rare match
+     */
+    record Lately(Stages stages, long secondsSinceBid, Stages lastMiss, long secondsSinceMiss) {}
 
     private final Shards shards;
     private final InstantSource clock;
@@ -101,9 +108,15 @@ public final class Funnels {
 
     Lately lately(Funnel funnel) {
         long now = seconds.get();
+        Stages grew = funnel.grewAt();
+        long missedAt = Math.max(grew.outbid(), Math.max(grew.paced(), grew.outOfMoney()));
+        Stages lastMiss =
+                new Stages(0, 1, 1, 1, 0).with(grew, (miss, grewAt) -> grewAt > 0 && grewAt == missedAt ? miss : 0);
         return new Lately(
                 funnel.recent().with(funnel.grewAt(), (count, grewAt) -> now - grewAt <= growingSeconds ? count : 0),
-                now - funnel.grewAt().bid());
+                grew.bid() > 0 ? now - grew.bid() : NEVER,
+                lastMiss,
+                missedAt > 0 ? now - missedAt : NEVER);
     }
 
     /** Nothing before this time was counted. */

@@ -58,7 +58,8 @@ record Verdict(State state, String summary) {
                     : "It was bidding " + lately.secondsSinceBid() + " s ago";
             return new Verdict(State.BIDDING, start + (most(now) == now.bid() ? "." : ", but " + whyFewBids(now)));
         }
-        String reason = now.matched() > now.inactive() ? "It is not bidding: " + whyFewBids(now) : whyNoMatch(fleet);
+        String reason =
+                now.matched() > now.inactive() ? "It is not bidding: " + whyFewBids(now) : whyNoMatch(lately, fleet);
         return unknown.isEmpty()
                 ? new Verdict(State.NOT_BIDDING, reason)
                 : new Verdict(
@@ -84,19 +85,19 @@ record Verdict(State state, String summary) {
     }
 
     /** Its targeting is blamed only if nothing else keeps requests from it. */
-    private static String whyNoMatch(Fleet fleet) {
+    private static String whyNoMatch(Funnels.Lately lately, Fleet fleet) {
         String stopped = Stream.concat(
                         fleet.regionsThatAre(RegionState.STOPPED).stream().map(name -> "in " + name),
                         fleet.stoppedExchanges().stream().map(name -> "for the exchange " + name))
                 .collect(Collectors.joining(" and "));
         if (!stopped.isEmpty()) {
             return "It is not bidding: the stop switch has stopped bidding " + stopped
-                    + ", and no other request has matched it lately.";
+                    + ", and it has made no bid elsewhere lately.";
         }
         List<String> idle = fleet.regionsThatAre(RegionState.NOT_BIDDING);
         if (!idle.isEmpty()) {
             return "It is not bidding: no bidder is ready in " + String.join(", ", idle)
-                    + ", and no other request has matched it lately.";
+                    + ", and it has made no bid elsewhere lately.";
         }
         Traffic traffic = fleet.traffic();
         if (traffic.requests() == 0) {
@@ -108,6 +109,23 @@ record Verdict(State state, String summary) {
                 .findFirst()
                 .map(reason ->
                         "It is not bidding: the bidders turn most requests away, with the reason " + reason + ".")
-                .orElse("No request has matched its targeting, creatives and price lately.");
+                .orElseGet(() -> lastKnownMatch(lately));
+    }
+
+    /** Every bid is counted, but other matches are sampled, so a few seconds without one prove nothing. */
+    private static String lastKnownMatch(Funnels.Lately lately) {
+        if (lately.secondsSinceMiss() != Funnels.NEVER && lately.secondsSinceMiss() <= lately.secondsSinceBid()) {
+            Stages miss = lately.lastMiss();
+            String fate = miss.outbid() > 0
+                    ? "went to one of our campaigns that bids more"
+                    : miss.paced() > 0 ? "was held back by pacing" : "found its budget fully committed";
+            return "It is not bidding: its last sampled match, %d s ago, %s."
+                    .formatted(lately.secondsSinceMiss(), fate);
+        }
+        if (lately.secondsSinceBid() != Funnels.NEVER) {
+            return "It last bid %d s ago. It may have had matches since that were too few to be sampled."
+                    .formatted(lately.secondsSinceBid());
+        }
+        return "No sampled request has matched its targeting, creatives and price. A sample can miss rare matches.";
     }
 }
