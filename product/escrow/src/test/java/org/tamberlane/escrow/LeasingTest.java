@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.wallet.Slice;
 
 class LeasingTest {
@@ -113,6 +114,43 @@ class LeasingTest {
         rig.run(500);
 
         assertThat(rig.bid(1)).isTrue();
+    }
+
+    @Test
+    void aLeaseThatIsBeingFilledIsGivenUpOnceItsOwnPermitRunsLow() {
+
+        rig.lost = hop -> hop.withLedger() && hop.broker().equals("a");
+        while (!rig.wallet.broker().equals("b")) {
+            rig.run(10);
+        }
+        long first = rig.wallet.permit().lease();
+        // Its broker was about to lose the ledger too, so its replies bring little time.
+        rig.lost = hop -> {
+            if (!hop.withLedger() && hop.broker().equals("b") && hop.message() instanceof Message.Reply reply) {
+                PermitTerms given = reply.permit();
+                var low = new PermitTerms(100_000_000, given.stampMillis(), given.loggedStampMillis(), List.of());
+                rig.wallet.receive(
+                        "b",
+                        new Message.Reply(
+                                0,
+                                reply.lease(),
+                                reply.sequence(),
+                                low,
+                                false,
+                                reply.stops(),
+                                reply.grants(),
+                                reply.listings(),
+                                false,
+                                reply.terms()),
+                        rig.nowNanos);
+                return true;
+            }
+            return hop.withLedger() && hop.broker().equals("a");
+        };
+        rig.run(50);
+
+        assertThat(rig.wallet.permit().lease()).isEqualTo(first);
+        assertThat(rig.wallet.broker()).isEqualTo("a");
     }
 
     @Test
