@@ -60,12 +60,44 @@ Claiming every overdue win would send claims for any backlog of a second, under 
 hold money for longer, and would still fail a bidder that restarts. So the ledger now says, with each permit, which periods will close
 within a claim's life. Under a steady window that changes nothing.
 
+## Claims that were lost
+
+Seed 173263647454688 wrote off a timely win while 57% of messages were lost. Renewals, at ten a second, got through, so the bidder counted as connected.
+All 13 of its claims were lost. There were three causes:
+
+- Claims went twice a second and had to cross both links at once, where a renewal crosses one.
+- They went to the broker of the newest lease, which need not be the one that works.
+- Claims cover only wins of an older stamp, so the bidder first had to hear a new one. That is one more silence to wait out.
+
+| Option | Outcome |
+|---|---|
+| A field of the renewal, acknowledged by its reply | Not built. A region's claims are megabytes, and permits would wait behind them. An older broker would drop the field |
+| An answer from the ledger | Not built. It needs a new format, and only says when to stop repeating. Claims are made anew twice a second anyway |
+| **Bidder and broker each repeat the newest, and the bidder moves its own stamp on by a millisecond** | Chosen. No format changes, and the leader logs no repeat of what the books have |
+
+The simulator's check now takes 10 s as connected, as the docs do. It had taken 6.5 s.
+
+## Claims for wins on record
+
+A win that got 503, and was then saved through another bidder, stayed claimed until the first copy's turn came. That kept as much of other bids' money.
+We blamed it for the promise check's `spools` failures, wrongly: those were a [livelock](wins-past-the-horizon.md#a-livelock). It was against the ruling
+all the same, and the simulator excused it.
+
+The bidder can't know, and a sum tells the ledger nothing. So claims name their bids, up to 1,000, and the leader subtracts those that are settled before
+it logs them. Subtracting in the books would have put the names in every log and snapshot. A win that was written off as late stays claimed, since its
+timely copy can still charge it.
+
+## Claims for campaigns that don't exist
+
+100 claims whose bitmaps named 4 M campaigns held the books for 21.6 s, as each closing summed every bit. The books now look up only the campaigns that
+have money to keep, and the leader cuts a bitmap to the campaigns that exist. Made-up exchange names were the same kind of fault: 20 batches added 78 MB to
+the snapshot. Refusing names that are not in the ledger's fleet file would lose the wins of an exchange that was just added or removed. So a name has at
+most 100 characters, and a day's figures have at most 100 names, with the rest under `(other)`.
+
 ## Left open
 
-- Seed 173263647454688 writes off a timely win while 57% of messages are lost. The likely cause, not yet traced, is that a renewal got through now and
-  then, so the bidder counted as connected, while every copy of its claims and of the win was lost. Claims that travel with renewals would close that.
-- A win that got 503 at a bidder with a backlog, and was then saved through another, is still claimed until the first copy's turn comes. That is the
-  likely reason why two `spools` runs of the promise check found a paused campaign holding $0.04 and $0.27 for 104 and 112 s. The check does not
-  allow for claims, and was left as it is.
+- Claims have 14 s to cross two links. If a bidder's link is silent for nearly 10 s, and its broker's for nearly 10 s straight afterwards, a win from the
+  last seconds of its window can still be late. Only a longer grace would close that, and it would hold every lost bid's money for longer.
+- With over 1,000 wins nearly due at one bidder, or past the horizon, a win on record is still claimed until its turn comes.
 - Past 200,000 waiting wins a bidder sums the rest by account only, and claims that sum until the last of them has committed.
 - A bidder that is cut off or down for over 30 s loses its claims, and its wins are then late.

@@ -26,9 +26,23 @@ only after one that outlasted the horizon. We have not timed it at full size.
 
 - A bid past the horizon can be recorded by no other path, so a search can miss only the wins recorded this way since it began. The books keep the last 100,000 of those,
   and refuse a finding that is older than the oldest they forgot.
-- The batch is dropped while the search runs, and answered when the bidder repeats it. Holding it would not work: a broker forgets a batch after 4 s.
-  Forwarded batches are therefore never merged with live ones.
+- A batch waits while the search runs. Forwarded batches are therefore never merged with live ones.
 - Each row now has the ledger time at which it was recorded. Wall times can be wrong, and a row's own stamp gives no lower bound, so nothing else says where a search may start.
+
+## A livelock
+
+At first the leader dropped a batch to search, and logged it when the bidder repeated it. By then another of its wins had crossed the horizon, so it was
+dropped again. 1,200 wins spread over 300 s waited 299 s, and the spool behind them too. That failed the promise check's `spools` scenario in three of six runs.
+
+| Option | Outcome |
+|---|---|
+| Search for the wins that are about to cross too | Wrong. Until it crosses, a win can be recorded by the usual path, which the finding would miss |
+| Wait until the nearest wins have crossed | Not built. Each wait brings the next ones near |
+| Receipts for part of a batch | Not built. It needs a new format, and a bidder that splits batches |
+| **The leader holds the batch, and logs it in parts** | Chosen. Wins within 2 s of the horizon go in a part of their own, so only they are tried again |
+
+We had thought that holding could not work, because a broker forgets a batch after 4 s. The leader knows a repeat by its wins, and answers the latest copy.
+A batch of 6,000 wins, of which one crosses every 50 ms, is now answered within 3 s.
 
 ## Which day
 

@@ -140,6 +140,38 @@ class OverdueWinsTest {
         assertThat(spend().totals().wins()).isOne();
     }
 
+    @Test
+    void itIsChargedThoughItsBidderAndBrokerAreEachHeardOnlyForAMomentInTurn() {
+        Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
+        Filter ledgerIsCut = (from, to, _) -> from instanceof LedgerNode != to instanceof LedgerNode;
+        world.network().addFilter(ledgerIsCut);
+        run(Duration.ofMillis(500));
+        world.network().addFilter(bidderIsCut);
+        spoolTheWin(NOTICES);
+        for (int turn = 0; turn < 10; turn++) {
+            for (Filter cut : List.of(bidderIsCut, ledgerIsCut)) {
+                world.network().removeFilter(cut);
+                run(Duration.ofMillis(400));
+                world.network().addFilter(cut);
+                run(ofSeconds(2));
+            }
+        }
+        world.network().removeFilter(bidderIsCut);
+        world.network().removeFilter(ledgerIsCut);
+        run(ofSeconds(3));
+        assertItIsChargedWithout(NOTICES);
+    }
+
+    @Test
+    void aWaitingRepeatOfAWinThatIsOnRecordKeepsNothing() {
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 0), _ -> {});
+        run(Duration.ofMillis(500));
+        assertThat(spend().totals().wins()).isOne();
+        spoolTheWin(NOTICES);
+        run(ofSeconds(25));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
     private void spoolTheWin(Filter dropped) {
         world.network().addFilter(dropped);
         List<NoticeOutcome> outcomes = new ArrayList<>();

@@ -3,14 +3,23 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.Refusals;
+import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.MessageLimits;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 
 /** Nothing in the books grows without a limit. */
@@ -61,6 +70,56 @@ class BoundsTest {
         story.pass(11_000);
         leader.receive("broker", new Open(0, 2, "broker", "east"));
         assertThat(leader.poll(2_000_000_000)).anyMatch(Command.OpenLease.class::isInstance);
+    }
+
+    @Test
+    void claimsAreLoggedOnlyForCampaignsThatExist() {
+        Story.Holder holder = story.holder().want(1);
+        var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
+        var campaigns = new BitSet();
+        campaigns.set(0, 1 << 22);
+        var listed = List.of(new Claim(new AccountId(1, 0, 1), 1));
+        for (int taker = 1; taker <= 100; taker++) {
+            leader.receive("broker", new Claims(0, taker, holder.stampMillis, listed, campaigns, 1));
+        }
+        List<Command> entry = leader.poll(1_000_000_000);
+
+        assertThat(entry).filteredOn(Command.Keep.class::isInstance).hasSize(100);
+        assertThat(CommandCodec.encode(entry)).hasSizeLessThan(5_000);
+    }
+
+    @Test
+    void aWinUnderANameThatNoFleetFileCouldGiveAnExchangeIsNotAdmitted() {
+        var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid("x".repeat(101)), 1, 0);
+        assertThat(MessageLimits.admitFromBidder(new Notices(0, 1, List.of(win))))
+                .isFalse();
+    }
+
+    @Test
+    void pastAHundredExchangesInADayTheRestAreCountedTogether() {
+        Story.Holder holder = story.holder().want(10);
+        List<Bid> bids = IntStream.range(0, 1_000)
+                .mapToObj(number -> holder.bid("made-up-" + number))
+                .toList();
+        story.notify(new Notice(Notice.Kind.WIN, holder.bid("first"), 1_000, 0));
+        bids.forEach(bid -> story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, 1_000, 0)));
+        story.notify(new Notice(Notice.Kind.WIN, holder.bid("first"), 1_000, 0));
+
+        assertThat(story.spend().totalsByExchange()).hasSize(101);
+        assertThat(story.spend().totalsByExchange().get("first").wins()).isEqualTo(2);
+        assertThat(story.spend().totalsByExchange().get("(other)").wins()).isEqualTo(901);
+        assertThat(story.wins.getLast().bid().exchange()).isEqualTo("first");
+
+        story.notify(new Notice(Notice.Kind.WIN, bids.getLast(), 400, 0));
+        assertThat(story.wins.getLast().chargedNanoUsd()).isEqualTo(-600);
+
+        story.pass(3_700_000);
+        bids.forEach(bid -> story.win(bid, 1));
+        assertThat(story.books.reports().refusals()).hasSize(101);
+        assertThat(story.books.reports().refusals().stream()
+                        .mapToLong(Refusals::notices)
+                        .sum())
+                .isEqualTo(1_000);
     }
 
     private void restore(int from, int to) {

@@ -5,8 +5,11 @@ import static org.tamberlane.books.Story.DOLLAR;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.Result;
@@ -14,6 +17,7 @@ import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message.Notices;
@@ -109,6 +113,36 @@ class PastHorizonTest {
         assertThat(story.apply(stale)).isEqualTo(Result.DONE);
         assertThat(forward(spooled(first))).containsExactly(Receipt.SAVED);
         assertThat(story.wins).hasSize(100_001);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_000, 0, 3_000, 150_000})
+    void aBatchIsAnsweredSoonThoughOneWinAfterAnotherCrossesTheHorizon(long oldestPastMillis) {
+        story.put(Story.campaign(10_000));
+        holder.want(10_000);
+        List<Notice> batch = new ArrayList<>();
+        for (int i = 0; i < 6_000; i++) {
+            batch.add(spooled(holder.bid()));
+            story.pass(50, holder);
+        }
+        story.win(batch.get(7).bid(), 0.5);
+        story.pass(3_600_000 - 300_000 + Terms.PERMIT_MILLIS + oldestPastMillis);
+        List<Receipts> answers = new ArrayList<>();
+        var leader = new Leader(
+                story.books, this::search, (_, _, _) -> List.of(), (_, message) -> answers.add((Receipts) message), 0);
+
+        for (long millis = 0; millis < 3_000 && answers.isEmpty(); millis += 10) {
+            if (millis % 750 == 0) {
+                leader.receive("broker", new Notices(0, 1, batch));
+            }
+            List<Command> entry = leader.poll(millis * Terms.NANOS_PER_MILLI);
+            if (!entry.isEmpty()) {
+                leader.applied(entry.stream().map(story::apply).toList());
+            }
+        }
+
+        assertThat(answers).containsExactly(new Receipts(0, 1, Collections.nCopies(6_000, Receipt.SAVED)));
+        assertThat(story.wins).map(WinRow::bid).hasSize(6_000).doesNotHaveDuplicates();
     }
 
     private Command.Settle notFound(Bid bid) {

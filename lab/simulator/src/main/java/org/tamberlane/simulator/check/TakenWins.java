@@ -22,8 +22,11 @@ import org.tamberlane.simulator.world.World;
  * to a connected bidder must be charged, and one that was spooled must end up on record.
  */
 final class TakenWins {
-    /** A bidder is connected while its newest permit ran out less than this much ledger time ago. */
-    private static final long CONNECTED_MILLIS = 5_000;
+    /** A bidder is connected while the newest stamp that it has heard was given less than this much ledger time ago. */
+    private static final long CONNECTED_MILLIS = 10_000;
+
+    /** What a stamp is ahead of the ledger time at which it is given. */
+    private static final long STAMP_LEAD_MILLIS = 1_500;
 
     /** After a bidder was last heard, its claims have no longer than its money would: see {@link ReturnChecks}. */
     private static final long CLAIMABLE_MILLIS = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS;
@@ -161,11 +164,11 @@ final class TakenWins {
 
     /** The wins that a bidder has promised to forward, and that are not on record. Past the horizon it promises nothing. */
     List<String> owed() {
-        long horizonMillis = world.layout().settings().horizonMillis() - WinChecks.HORIZON_MARGIN_MILLIS;
+
         return copiesByBid.entrySet().stream()
                 .filter(each -> each.getKey().recorded == null)
                 .flatMap(each -> each.getValue().stream())
-                .filter(copy -> (copy.onDisk || copy.keptInMemory) && copy.ageMillis < horizonMillis)
+                .filter(copy -> (copy.onDisk || copy.keptInMemory) && copy.ageMillis < sureHorizonMillis())
                 .map(copy -> copy.sent.bid.id() + " at " + copy.bidder)
                 .toList();
     }
@@ -186,7 +189,18 @@ final class TakenWins {
     }
 
     private void stillHeld(Copy copy) {
-        copy.claimableUntilMillis = newestStampMillis(copy.bidder, copy.sent.bid.shard()) + CLAIMABLE_MILLIS;
+        if (couldBeCharged(copy.sent)) {
+            copy.claimableUntilMillis = newestStampMillis(copy.bidder, copy.sent.bid.shard()) + CLAIMABLE_MILLIS;
+        }
+    }
+
+    /** A win that is on record needs no money, unless it was written off as late. Past the horizon the books can't tell. */
+    private boolean couldBeCharged(SentBid sent) {
+        return sent.recorded == null || sent.recorded.isWrittenOffAsLate() || sent.ageMillis() >= sureHorizonMillis();
+    }
+
+    private long sureHorizonMillis() {
+        return world.layout().settings().horizonMillis() - WinChecks.HORIZON_MARGIN_MILLIS;
     }
 
     private void excuse(Copy copy) {
@@ -200,7 +214,7 @@ final class TakenWins {
     private boolean isConnected(Copy copy) {
         int shard = copy.sent.bid.shard();
         long ledgerMillis = world.shards().get(shard).books().state().timeline().ledgerMillis();
-        return ledgerMillis - newestStampMillis(copy.bidder, shard) < CONNECTED_MILLIS
+        return ledgerMillis - (newestStampMillis(copy.bidder, shard) - STAMP_LEAD_MILLIS) < CONNECTED_MILLIS
                 && copy.bidder.disks().get(shard).health() != VirtualDisk.Health.FAILING;
     }
 

@@ -55,6 +55,14 @@ final class NoticeMutants {
                                         "true"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.SPOOL_DISK),
                 new Mutant(
+                                "a claim keeps nothing for a win that is on record",
+                                new Edit("books/leader/NeededClaims", "if (state.isSettled(bid))", "if (false)"))
+                        .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.STARVE),
+                new Mutant(
+                                "a win that is not on record stays claimed",
+                                new Edit(OUTCOMES, "win == null ? won.contains(bid) :", "win == null ? true :"))
+                        .under(Fault.TURN_AWAY_NOTICES),
+                new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(
                                         "escrow/notice/InheritedSpool",

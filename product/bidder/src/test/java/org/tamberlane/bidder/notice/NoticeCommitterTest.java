@@ -217,6 +217,7 @@ class NoticeCommitterTest {
 
     private void tick(String broker, long stampMillis, long nowNanos) {
         committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);
+        committer.sendClaims(broker, stampMillis, nowNanos);
     }
 
     private void record(Message message) {

@@ -23,6 +23,7 @@ import org.tamberlane.escrow.message.MessageLimits;
  */
 final class Backlog {
     private static final int MOST_OPENS = 1_000;
+    private static final int MOST_TAKERS = 2_000;
     private static final int MOST_NOTICES = 200_000;
     private static final int MOST_NOTICES_BEFORE_SHEDDING_LOSSES = 50_000;
 
@@ -55,8 +56,10 @@ final class Backlog {
 
     /** Only a taker's newest count. */
     void add(Claims claims) {
-        claimsByTaker.merge(
-                claims.taker(), claims, BinaryOperator.maxBy(Comparator.comparingLong(Claims::stampMillis)));
+        if (claimsByTaker.size() < MOST_TAKERS || claimsByTaker.containsKey(claims.taker())) {
+            claimsByTaker.merge(
+                    claims.taker(), claims, BinaryOperator.maxBy(Comparator.comparingLong(Claims::stampMillis)));
+        }
     }
 
     void add(Command.Settle settle) {
@@ -66,6 +69,12 @@ final class Backlog {
             (onlyLosses ? losses : wins).add(settle);
             notices += batch.notices().size();
         }
+    }
+
+    /** Puts wins ahead of all others, whatever is waiting. */
+    void addFirst(Command.Settle settle) {
+        wins.addFirst(settle);
+        notices += settle.notices().notices().size();
     }
 
     boolean isEmpty() {
@@ -87,7 +96,7 @@ final class Backlog {
         for (int taken = 0; taken < CLAIMS_PER_ENTRY && !claimsByTaker.isEmpty(); ) {
             Claims claims = claimsByTaker.pollFirstEntry().getValue();
             entry.add(new Command.Keep(claims));
-            taken += 1 + claims.largest().size() + claims.otherCampaigns().length() / Long.SIZE;
+            taken += claims.size();
         }
         int room = Math.min(noticeRoom, NOTICES_PER_ENTRY);
         noticeBytesInEntry = 0;

@@ -54,7 +54,7 @@ public final class Leader {
 
     public Leader(Books books, WinSearch.Log winLog, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
-        this.overdueWins = new OverdueWins(state, winLog);
+        this.overdueWins = new OverdueWins(state, winLog, outbox);
         this.pacer = pacer;
         this.outbox = outbox;
         this.clock = new LedgerClock(nowNanos);
@@ -71,10 +71,9 @@ public final class Leader {
         switch (message) {
             case Open open when state.leases().size() < MOST_LEASES -> backlog.add(peer, open);
             case Renewal renewal -> receive(peer, renewal);
-            case Notices notices
-            when notices.isForwarded() -> overdueWins.prepare(peer, notices).ifPresent(backlog::add);
+            case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
             case Notices notices -> backlog.add(new Command.Settle(peer, notices));
-            case Claims claims -> backlog.add(claims);
+            case Claims claims when state.isNews(claims) -> backlog.add(NeededClaims.of(claims, state));
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }
@@ -109,6 +108,7 @@ public final class Leader {
         if (!flow.isDue(nowNanos)) {
             return List.of();
         }
+        overdueWins.takeParts().forEach(backlog::addFirst);
         List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
         wallTimeByReplica.clear();
         Command.Step step =
@@ -124,6 +124,7 @@ public final class Leader {
         backlog.drainTo(entry, flow.noticeRoom(nowNanos), this::withGrants);
         if (!entry.isEmpty()) {
             flow.proposed(entry, backlog.hasWinsOrRenewals(), nowNanos);
+            overdueWins.proposed(entry);
         }
         return entry;
     }
@@ -132,15 +133,17 @@ public final class Leader {
     public void applied(List<Result> results) {
         flow.completed();
         for (Result result : results) {
-            if (result instanceof Result.Answer answer) {
+            if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
                 outbox.send(answer.peer(), answer.message());
             }
         }
+        overdueWins.completed();
     }
 
     /** An entry may not have committed. Its senders repeat what gets no answer. */
     public void failed() {
         flow.completed();
+        overdueWins.completed();
     }
 
     /** This is how an upgrade of the JDK reaches campaigns that nobody edits. */

@@ -1,63 +1,114 @@
 package org.tamberlane.books.leader;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BidKey;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Receipt;
 
 /**
- * Finds out whether forwarded wins that are past the horizon are on record already, which the books have forgotten.
- * Their batch is dropped while the win log is searched, and logged with the findings when its bidder repeats it.
+ * Gets forwarded batches on record whose wins are near the horizon or past it. Past it the books have forgotten whether a
+ * win is a repeat, so the win log is searched first. The horizon moves meanwhile, and one win that has crossed it
+ * unsearched voids its command. So a batch is held here and logged in parts, and each win keeps the receipt that it gets.
  */
 final class OverdueWins {
-    private static final int MOST_WANTED = 20_000;
-    private static final int MOST_FINDINGS = 5 * MOST_WANTED;
+    /** A win that is further from the horizon gets through the backlog before it crosses. */
+    private static final long CONCERN_MILLIS = 60_000;
+
+    /** A win that is nearer may cross before the next entry is applied. */
+    private static final long CROSSING_MILLIS = 2 * Command.Step.LONGEST_MILLIS;
+
+    private static final int MOST_WINS = 20_000;
+    private static final int MOST_FINDINGS = 5 * MOST_WINS;
+
+    /** The sender of the parts. No peer has this name. */
+    private static final String SELF = "";
+
+    private static final class Batch {
+        final List<Notice> wins;
+        final @Nullable Receipt[] receipts;
+        String peer;
+        Notices latestCopy;
+        int unanswered;
+        int partsUnderWay;
+
+        /** Whether anything has happened that may let more of it be logged. */
+        boolean mayProceed;
+
+        Batch(String peer, Notices copy) {
+            this.peer = peer;
+            latestCopy = copy;
+            wins = copy.notices();
+            receipts = new Receipt[wins.size()];
+            unanswered = wins.size();
+        }
+    }
+
+    private record Part(Batch batch, IntList places) {}
 
     private final ShardState state;
     private final WinSearch.Log winLog;
+    private final Outbox outbox;
+
+    /** By their wins, since a repeat may come by another way and under another number. */
+    private final Map<List<Notice>, Batch> batches = new LinkedHashMap<>();
+
+    private final Map<Long, Part> partsByNumber = new HashMap<>();
+    private final Deque<List<Long>> partsByEntryInFlight = new ArrayDeque<>();
     private final Map<BidKey, Bid> wanted = new LinkedHashMap<>();
     private final SequencedMap<BidKey, Finding> findings = new LinkedHashMap<>();
     private @Nullable WinSearch search;
+    private int wins;
+    private long lastPart;
 
-    OverdueWins(ShardState state, WinSearch.Log winLog) {
+    OverdueWins(ShardState state, WinSearch.Log winLog, Outbox outbox) {
         this.state = state;
         this.winLog = winLog;
+        this.outbox = outbox;
     }
 
-    /** The command that records a batch, unless some of its wins must be looked for first. */
-    Optional<Command.Settle> prepare(String peer, Notices batch) {
-        List<Finding> known = new ArrayList<>();
-        List<Bid> unknown = new ArrayList<>();
-        for (Notice notice : batch.notices()) {
-            if (state.needsFinding(notice)) {
-                Finding finding = findings.get(BidKey.of(notice.bid()));
-                if (finding != null && state.canRelyOn(finding)) {
-                    known.add(finding);
-                } else {
-                    unknown.add(notice.bid());
-                }
+    boolean concerns(Notices batch) {
+        long beforeMillis = state.timeline().oldestStampMillis() + CONCERN_MILLIS;
+        return batch.isForwarded()
+                && batch.notices().stream().anyMatch(win -> win.bid().stampMillis() < beforeMillis);
+    }
+
+    /** Takes a batch, or drops it if too many are waiting. */
+    void add(String peer, Notices copy) {
+        Batch batch = batches.get(copy.notices());
+        if (batch == null) {
+            if (wins >= MOST_WINS) {
+                return;
             }
+            batch = new Batch(peer, copy);
+            batches.put(batch.wins, batch);
+            wins += batch.wins.size();
         }
-        if (unknown.isEmpty()) {
-            return Optional.of(new Command.Settle(peer, batch, known));
-        }
-        if (wanted.size() < MOST_WANTED) {
-            unknown.forEach(bid -> wanted.put(BidKey.of(bid), bid));
-        }
-        return Optional.empty();
+        batch.peer = peer;
+        batch.latestCopy = copy;
+        batch.mayProceed = true;
     }
 
-    /** Takes in a search that has ended, and starts the next. */
+    /** Takes in a search that has ended, and starts the next. One that failed is tried again when a batch is repeated. */
     void poll() {
         if (search != null && search.hasEnded()) {
             for (Finding finding : search.findings()) {
@@ -67,12 +118,114 @@ final class OverdueWins {
             while (findings.size() > MOST_FINDINGS) {
                 findings.pollFirstEntry();
             }
+            if (!search.findings().isEmpty()) {
+                batches.values().forEach(batch -> batch.mayProceed = true);
+            }
             search = null;
         }
         if (search == null && !wanted.isEmpty()) {
             search = new WinSearch(wanted.values(), state.overdueChanges());
             wanted.clear();
             winLog.start(search);
+        }
+    }
+
+    /** What can be logged now, for the entry that is being made. */
+    List<Command.Settle> takeParts() {
+        List<Command.Settle> parts = new ArrayList<>();
+        for (Batch batch : batches.values()) {
+            if (batch.mayProceed && batch.partsUnderWay == 0) {
+                batch.mayProceed = false;
+                split(batch, parts);
+            }
+        }
+        return parts;
+    }
+
+    void proposed(List<Command> entry) {
+        List<Long> parts = new ArrayList<>();
+        for (Command command : entry) {
+            if (command instanceof Command.Settle settle && settle.peer().equals(SELF)) {
+                parts.add(settle.notices().batch());
+            }
+        }
+        partsByEntryInFlight.add(parts);
+    }
+
+    /** Returns false if the answer is not to a part. */
+    boolean take(Result.Answer answer) {
+        if (!answer.peer().equals(SELF) || !(answer.message() instanceof Receipts given)) {
+            return false;
+        }
+        Part part = end(given.batch());
+        if (part != null) {
+            Batch batch = part.batch;
+            for (int i = 0; i < part.places.size(); i++) {
+                batch.receipts[part.places.getInt(i)] = given.receipts().get(i);
+            }
+            batch.unanswered -= part.places.size();
+            if (batch.unanswered == 0) {
+                batches.remove(batch.wins);
+                wins -= batch.wins.size();
+                List<Receipt> all = Arrays.stream(batch.receipts)
+                        .map(Objects::requireNonNull)
+                        .toList();
+                outbox.send(batch.peer, new Receipts(given.shard(), batch.latestCopy.batch(), all));
+            }
+        }
+        return true;
+    }
+
+    /** The oldest entry in flight has been applied or has failed. Its parts that got no answer are made again. */
+    void completed() {
+        for (long number : Objects.requireNonNullElse(partsByEntryInFlight.poll(), List.<Long>of())) {
+            Part part = end(number);
+            if (part != null) {
+                part.batch.mayProceed = true;
+            }
+        }
+    }
+
+    private @Nullable Part end(long number) {
+        Part part = partsByNumber.remove(number);
+        if (part != null) {
+            part.batch.partsUnderWay--;
+        }
+        return part;
+    }
+
+    private void split(Batch batch, List<Command.Settle> parts) {
+        IntList safe = new IntArrayList();
+        IntList crossing = new IntArrayList();
+        List<Finding> known = new ArrayList<>();
+        for (int place = 0; place < batch.wins.size(); place++) {
+            if (batch.receipts[place] != null) {
+                continue;
+            }
+            Notice win = batch.wins.get(place);
+            long leftMillis = win.bid().stampMillis() - state.timeline().oldestStampMillis();
+            if (!state.needsFinding(win)) {
+                (leftMillis >= 0 && leftMillis < CROSSING_MILLIS ? crossing : safe).add(place);
+                continue;
+            }
+            Finding finding = findings.get(BidKey.of(win.bid()));
+            if (finding != null && state.canRelyOn(finding)) {
+                safe.add(place);
+                known.add(finding);
+            } else {
+                wanted.put(BidKey.of(win.bid()), win.bid());
+            }
+        }
+        addPart(batch, safe, known, parts);
+        addPart(batch, crossing, List.of(), parts);
+    }
+
+    private void addPart(Batch batch, IntList places, List<Finding> known, List<Command.Settle> parts) {
+        if (!places.isEmpty()) {
+            partsByNumber.put(++lastPart, new Part(batch, places));
+            batch.partsUnderWay++;
+            List<Notice> notices = places.intStream().mapToObj(batch.wins::get).toList();
+            parts.add(new Command.Settle(SELF, new Notices(batch.latestCopy.shard(), lastPart, notices), known));
         }
     }
 }

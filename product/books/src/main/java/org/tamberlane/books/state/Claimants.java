@@ -2,10 +2,13 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
@@ -55,11 +58,17 @@ final class Claimants {
         this.timeline = timeline;
     }
 
-    void hear(Claims claims) {
+    /** Whether hearing these could change anything. */
+    boolean isNews(Claims claims) {
         Claimant known = byTaker.get(claims.taker());
-        if (hasExpired(claims) || (known != null && claims.stampMillis() <= known.claims.stampMillis())) {
+        return !hasExpired(claims) && (known == null || claims.stampMillis() > known.claims.stampMillis());
+    }
+
+    void hear(Claims claims) {
+        if (!isNews(claims)) {
             return;
         }
+        Claimant known = byTaker.get(claims.taker());
         sums = null;
         if (claims.isEmpty()) {
             byTaker.remove(claims.taker());
@@ -104,16 +113,28 @@ final class Claimants {
 
     private ToLongFunction<LedgerAccount> sumClaims() {
         var byAccount = new Object2LongOpenHashMap<AccountId>();
-        var byCampaign = new Int2LongOpenHashMap();
+        List<Claims> withOthers = new ArrayList<>();
         for (Claimant claimant : byTaker.values()) {
             Claims claims = claimant.claims;
             claims.largest().forEach(claim -> byAccount.mergeLong(claim.account(), claim.nanoUsd(), Claim::sum));
-            claims.otherCampaigns().stream()
-                    .forEach(campaign -> byCampaign.mergeLong(campaign, claims.otherNanoUsd(), Claim::sum));
+            if (!claims.otherCampaigns().isEmpty()) {
+                withOthers.add(claims);
+            }
         }
+        // Only for the campaigns that are asked about, since a bitmap may name any number.
+        var byCampaign = new Int2LongOpenHashMap();
+        IntToLongFunction unlisted = campaign -> unlistedNanoUsd(withOthers, campaign);
         return account -> Claim.sum(
                 byAccount.getLong(new AccountId(account.lease().id(), account.campaign, account.generation)),
-                byCampaign.get(account.campaign));
+                byCampaign.computeIfAbsent(account.campaign, unlisted));
+    }
+
+    private static long unlistedNanoUsd(List<Claims> all, int campaign) {
+        long nanoUsd = 0;
+        for (Claims claims : all) {
+            nanoUsd = Claim.sum(nanoUsd, claims.otherCampaigns().get(campaign) ? claims.otherNanoUsd() : 0);
+        }
+        return nanoUsd;
     }
 
     /** Whether this win, whose period has closed, was among the claims that stood at its closing. */

@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.time.LocalDate;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +141,12 @@ public final class Day {
         sharedNanoUsd = nanoUsd;
     }
 
-    void count(WinRow win) {
-        totalsByExchange.merge(win.bid().exchange(), win.totals(), Totals::plus);
+    Set<String> exchanges() {
+        return totalsByExchange.keySet();
+    }
+
+    void count(String exchange, WinRow win) {
+        totalsByExchange.merge(exchange, win.totals(), Totals::plus);
     }
 
     void replan(long wallMillis) {

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,6 +27,12 @@ import org.tamberlane.escrow.wire.WireWriter;
 /** Turns notices into charges, each win once, and releases the money of the bids that they resolve. */
 final class Outcomes {
     private static final long DAY_MILLIS = 86_400_000;
+
+    /** In one day's figures. The books don't know which exchanges exist, and a bidder's key could make up any number. */
+    private static final int MOST_EXCHANGES = 100;
+
+    /** No exchange can have this name. */
+    private static final String OTHER_EXCHANGES = "(other)";
 
     final BidSet won = new BidSet();
     final BidSet lost = new BidSet();
@@ -60,6 +67,11 @@ final class Outcomes {
         return notice.bid().stampMillis() < timeline.oldestStampMillis()
                 && isOwedRecord(notice)
                 && recent.get(notice.bid()) == null;
+    }
+
+    boolean isSettled(Bid bid) {
+        RecordedWin win = recent.get(bid);
+        return win == null ? won.contains(bid) : !win.isWrittenOffAsLate();
     }
 
     /** Records a notice for a campaign, which is null if these books never had it. It has a finding if it needs one. */
@@ -181,7 +193,7 @@ final class Outcomes {
         // A repeat that names another campaign, exchange or amount than the first must not take back what isn't there.
         if (day == null
                 || !day.totalsByExchange()
-                        .getOrDefault(notice.bid().exchange(), Totals.NONE)
+                        .getOrDefault(countedUnder(notice.bid(), day.exchanges()), Totals.NONE)
                         .includes(before.totals())) {
             return;
         }
@@ -204,7 +216,7 @@ final class Outcomes {
     }
 
     private void log(WinRow row, Day day, Consumer<WinRow> winLog) {
-        day.count(row);
+        day.count(countedUnder(row.bid(), day.exchanges()), row);
         wins++;
         if (row.writtenOffNanoUsd() > 0 && timeline.format() >= Format.RECORDS) {
             writtenOff = writtenOff.plus(row.totals().newWriteOffs());
@@ -218,13 +230,20 @@ final class Outcomes {
             book.refusedNotices++;
         }
         long today = timeline.wallMillis() / DAY_MILLIS;
-        refusalsOn(today).merge(bid.exchange(), 1L, Long::sum);
+        SortedMap<String, Long> refusals = refusalsOn(today);
+        refusals.merge(countedUnder(bid, refusals.keySet()), 1L, Long::sum);
         if (timeline.format() < Format.RECORDS) {
             refusalsByUtcDay.headMap(today - timeline.settings().historyDays()).clear();
         } else if (refusalsByUtcDay.size() > timeline.settings().historyDays() + 1) {
             // By count and not by date, which a wrong clock could move past all of them.
             refusalsByUtcDay.pollFirstEntry();
         }
+    }
+
+    /** The name to count a bid's notice under, on a day that has figures under these. */
+    private String countedUnder(Bid bid, Set<String> names) {
+        boolean fits = names.size() < MOST_EXCHANGES || names.contains(bid.exchange());
+        return fits || timeline.format() < Format.BOUNDED_EXCHANGES ? bid.exchange() : OTHER_EXCHANGES;
     }
 
     private SortedMap<String, Long> refusalsOn(long utcDay) {

@@ -223,6 +223,16 @@ public final class ShardState {
         return outcomes.needsFinding(notice);
     }
 
+    /** Whether logging these could change anything. */
+    public boolean isNews(Message.Claims claims) {
+        return claimants.isNews(claims);
+    }
+
+    /** Whether this bid's win is surely on record, in a way that no held money could change. */
+    public boolean isSettled(Bid bid) {
+        return outcomes.isSettled(bid);
+    }
+
     /** What a search of the win log that begins now puts in {@link Finding#asOf}. */
     public long overdueChanges() {
         return outcomes.recent.overdueChanges();

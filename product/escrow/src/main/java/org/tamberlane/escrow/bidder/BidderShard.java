@@ -38,6 +38,7 @@ public final class BidderShard {
 
     public void tick(long nowNanos) {
         committer.tick(wallet.broker(), wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
+        committer.sendClaims(wallet.newestStampBroker(), wallet.newestStampMillis(), nowNanos);
         searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
         if (searching) {
             wallet.tick(nowNanos);

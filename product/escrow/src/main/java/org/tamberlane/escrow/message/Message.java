@@ -130,15 +130,39 @@ public sealed interface Message {
      * that were taken under an older stamp and are nearly due, and replaces any claims with an older stamp.
      *
      * @param taker as in those wins' {@link Custody}
-     * @param stampMillis the newest that the bidder has heard, so the claims of one that has gone deaf expire
+     * @param stampMillis about the newest that the bidder has heard, so the claims of one that has gone deaf expire
      * @param largest at most {@link #MOST_LISTED}
      * @param otherCampaigns those of the accounts that are not listed
      * @param otherNanoUsd the most that is claimed in any of those accounts
+     * @param bids those that {@code largest} sums, so that the leader can leave out the ones on record; none if there are
+     *     more than {@link #MOST_LISTED}
      */
     record Claims(
-            int shard, long taker, long stampMillis, List<Claim> largest, BitSet otherCampaigns, long otherNanoUsd)
+            int shard,
+            long taker,
+            long stampMillis,
+            List<Claim> largest,
+            BitSet otherCampaigns,
+            long otherNanoUsd,
+            List<Bid> bids)
             implements Message {
         public static final int MOST_LISTED = 1_000;
+
+        /** Claims that name no bids. */
+        public Claims(
+                int shard,
+                long taker,
+                long stampMillis,
+                List<Claim> largest,
+                BitSet otherCampaigns,
+                long otherNanoUsd) {
+            this(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, List.of());
+        }
+
+        /** How many items it takes to send or log. */
+        public int size() {
+            return 1 + Math.max(largest.size(), bids.size()) + otherCampaigns.length() / Long.SIZE;
+        }
 
         public boolean isEmpty() {
             return largest.isEmpty();

@@ -48,6 +48,8 @@ public final class MessageLimits {
             case Renewal renewal -> renewal.reports().size() <= MOST_REPORTS;
             case Claims claims ->
                 claims.largest().size() <= Claims.MOST_LISTED
+                        && claims.bids().size() <= Claims.MOST_LISTED
+                        && claims.bids().stream().allMatch(bid -> textBytesOf(bid) == 0)
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
                 bytesOf(batch) <= mostNoticesBytes && batch.notices().stream().allMatch(MessageLimits::admit);
@@ -57,7 +59,8 @@ public final class MessageLimits {
 
     private static boolean admit(Notice notice) {
         boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
-        return textBytesOf(notice.bid()) <= (isLoss ? MOST_TEXT_BYTES_OF_A_LOSS : MOST_TEXT_BYTES_OF_A_WIN);
+        return notice.bid().exchange().length() <= LONGEST_NAME
+                && textBytesOf(notice.bid()) <= (isLoss ? MOST_TEXT_BYTES_OF_A_LOSS : MOST_TEXT_BYTES_OF_A_WIN);
     }
 
     private static int textBytesOf(Bid bid) {

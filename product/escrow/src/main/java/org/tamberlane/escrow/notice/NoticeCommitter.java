@@ -62,6 +62,7 @@ public final class NoticeCommitter {
     private final UncommittedWins uncommitted = new UncommittedWins();
     private final InheritedSpool inherited;
     private final ClaimSender claims;
+    private final ClaimRepeater repeater;
     private final long taker;
 
     /** Notices that only this process's memory holds. */
@@ -73,7 +74,8 @@ public final class NoticeCommitter {
         spool = new SpoolWriter(disk, forwarder);
         taker = random.nextLong(1, TAKERS);
         inherited = new InheritedSpool(disk, forwarder, uncommitted, this::asForwarded, nowNanos);
-        claims = new ClaimSender(shard, taker, uncommitted, outbox, nowNanos);
+        repeater = new ClaimRepeater(outbox);
+        claims = new ClaimSender(shard, taker, uncommitted, repeater::add, nowNanos);
     }
 
     /** {@code sender} hears the outcome once, on any thread. */
@@ -104,7 +106,12 @@ public final class NoticeCommitter {
         resender.tick(broker, nowNanos);
         inherited.tick(nowNanos);
         uncommitted.tick(nowNanos);
-        claims.tick(broker, stampMillis, terms, inherited.isRead(), nowNanos);
+        claims.tick(stampMillis, terms, inherited.isRead(), nowNanos);
+    }
+
+    /** Call it after each tick, with the broker that brought the newest stamp. */
+    public void sendClaims(String broker, long stampMillis, long nowNanos) {
+        repeater.tick(broker, stampMillis, nowNanos);
     }
 
     public void receive(Message.Receipts receipts) {
@@ -120,7 +127,7 @@ public final class NoticeCommitter {
     }
 
     private void startWins(List<Entry> taken, long stampMillis, long nowNanos) {
-        var custody = new Custody(taker, stampMillis, false);
+        var custody = new Custody(taker, claims.stampMillis(stampMillis), false);
         List<Entry> batch = taken.stream().map(entry -> entry.in(custody)).toList();
         var committed = new CompletableFuture<Void>();
         uncommitted.add(batch.stream().map(Entry::notice).toList(), committed, nowNanos);

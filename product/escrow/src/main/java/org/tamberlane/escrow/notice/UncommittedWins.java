@@ -33,6 +33,11 @@ final class UncommittedWins {
     /** Periods close in steps, and a stamp is ahead of ledger time. */
     private static final long CLOSING_MARGIN_MILLIS = 10_000;
 
+    /** What some wins have reserved, and those of their bids that are known one by one. */
+    record Due(Map<AccountId, Long> nanoUsdByAccount, List<Bid> bids) {
+        static final Due NONE = new Due(Map.of(), List.of());
+    }
+
     /** The repeats of a notice are equal, so they count once. */
     private record Win(long taker, Bid bid) {}
 
@@ -81,8 +86,8 @@ final class UncommittedWins {
                         && batches.stream().anyMatch(batch -> nowNanos - batch.takenNanos >= OVERDUE_NANOS));
     }
 
-    /** By taker and account, for every win whose period can close while claims under this stamp stand. */
-    Map<Long, Map<AccountId, Long>> reservedNanoUsd(long stampMillis, LedgerTerms terms) {
+    /** By taker, every win whose period can close while claims under this stamp stand. */
+    Map<Long, Due> due(long stampMillis, LedgerTerms terms) {
         while (!uncounted.isEmpty()) {
             count(uncounted.remove(), false);
         }
@@ -90,8 +95,8 @@ final class UncommittedWins {
         long dueMillis = Math.max(stampMillis - terms.winWindowMillis(), terms.openFromMillis() + CLOSING_MARGIN_MILLIS)
                 + Terms.CLAIM_MILLIS;
         dueMillis = Math.max(dueMillis, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS);
-        Map<Long, Map<AccountId, Long>> byTaker = new LinkedHashMap<>();
-        excessByTaker.forEach((taker, excess) -> byTaker.put(taker, new HashMap<>(excess)));
+        Map<Long, Due> byTaker = new LinkedHashMap<>();
+        excessByTaker.forEach((taker, excess) -> byTaker.put(taker, new Due(new HashMap<>(excess), new ArrayList<>())));
         for (Batch batch : batches) {
             if (!batch.claimed) {
                 // Their money has lapsed already, so they could only keep that of other bids.
@@ -100,7 +105,9 @@ final class UncommittedWins {
             }
             for (Win win : batch.wins) {
                 if (win.bid.stampMillis() <= dueMillis) {
-                    addTo(byTaker, win);
+                    Due due = byTaker.computeIfAbsent(win.taker, _ -> new Due(new HashMap<>(), new ArrayList<>()));
+                    addTo(due.nanoUsdByAccount, win);
+                    due.bids.add(win.bid);
                 }
             }
         }
@@ -120,7 +127,7 @@ final class UncommittedWins {
                     batch.wins.add(win);
                 }
             } else if (!wins.contains(win)) {
-                addTo(excessByTaker, win);
+                addTo(excessByTaker.computeIfAbsent(win.taker, _ -> new HashMap<>()), win);
                 inExcess = true;
             }
         }
@@ -141,8 +148,7 @@ final class UncommittedWins {
         }
     }
 
-    private static void addTo(Map<Long, Map<AccountId, Long>> byTaker, Win win) {
-        byTaker.computeIfAbsent(win.taker, _ -> new HashMap<>())
-                .merge(AccountId.of(win.bid), win.bid.reservedNanoUsd(), Claim::sum);
+    private static void addTo(Map<AccountId, Long> nanoUsdByAccount, Win win) {
+        nanoUsdByAccount.merge(AccountId.of(win.bid), win.bid.reservedNanoUsd(), Claim::sum);
     }
 }

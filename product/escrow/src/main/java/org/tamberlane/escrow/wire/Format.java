@@ -21,6 +21,12 @@ public final class Format {
 
     // Claims and notices
 
+    /** Claims name the bids that they are for. The leader takes the names out, so the log has an empty list. */
+    public static final int NAMED_CLAIMS = 4;
+
+    /** A day's figures by exchange have a limited number of names. */
+    public static final int BOUNDED_EXCHANGES = 4;
+
     // Pacing and leases
 
     // Stored bytes

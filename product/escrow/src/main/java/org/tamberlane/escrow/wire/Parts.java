@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.wire;
 
 import java.util.BitSet;
+import java.util.List;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
@@ -142,12 +143,19 @@ public final class Parts {
     /** All but the shard. */
     public static WireWriter writeClaims(WireWriter out, Claims claims) {
         out.number(claims.taker()).number(claims.stampMillis()).records(claims.largest(), Parts::writeClaim);
-        return out.bytes(claims.otherCampaigns().toByteArray()).number(claims.otherNanoUsd());
+        out.bytes(claims.otherCampaigns().toByteArray()).number(claims.otherNanoUsd());
+        return out.has(Format.NAMED_CLAIMS) ? out.records(claims.bids(), Parts::writeBid) : out;
     }
 
     public static Claims readClaims(WireReader in, int shard) {
         return new Claims(
-                shard, in.amount(), in.amount(), in.records(Parts::readClaim), BitSet.valueOf(in.bytes()), in.amount());
+                shard,
+                in.amount(),
+                in.amount(),
+                in.records(Parts::readClaim),
+                BitSet.valueOf(in.bytes()),
+                in.amount(),
+                in.more() ? in.records(Parts::readBid) : List.of());
     }
 
     private static void writeClaim(WireWriter out, Claim claim) {

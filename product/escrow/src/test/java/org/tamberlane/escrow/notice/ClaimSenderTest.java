@@ -25,7 +25,7 @@ class ClaimSenderTest {
 
     private final List<Claims> sent = new ArrayList<>();
     private final UncommittedWins wins = new UncommittedWins();
-    private final ClaimSender sender = new ClaimSender(0, TAKER, wins, (_, claims) -> sent.add((Claims) claims), 0);
+    private final ClaimSender sender = new ClaimSender(0, TAKER, wins, (claims, _) -> sent.add(claims), 0);
     private final CompletableFuture<Void> committed = new CompletableFuture<>();
     private boolean knowsInherited = true;
     private long closingBeforeMillis;
@@ -114,7 +114,6 @@ class ClaimSenderTest {
         long nowNanos = millis * Terms.NANOS_PER_MILLI;
         wins.tick(nowNanos);
         sender.tick(
-                "a",
                 stampMillis,
                 new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis),
                 knowsInherited,

@@ -53,7 +53,13 @@ class WireTest {
                 new Message.Notices(
                         1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13, new Custody(14, 15, true)))),
                 new Message.Claims(
-                        1, 2, 3, List.of(new Claim(new AccountId(4, 5, 6), 7)), BitSet.valueOf(new long[] {8}), 9),
+                        1,
+                        2,
+                        3,
+                        List.of(new Claim(new AccountId(4, 5, 6), 7)),
+                        BitSet.valueOf(new long[] {8}),
+                        9,
+                        List.of(new Bid(1, 5, 6, 0, 4, 0, 2, 3, 7, 0, 0, "", "", "", ""))),
                 new Message.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
                 new Message.PermitQuery(1, -2, new FeedPosition(3, 4)),
                 new Message.PermitVote(

@@ -1,0 +1,31 @@
+package org.tamberlane.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.simulator.scenario.Simulation;
+
+/**
+ * Every seed on record that has failed. A change to the messages that nodes send changes what a seed does, so each
+ * fault also has a test of its own.
+ */
+class FailedSeedsTest {
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvSource({
+        "25674227442225, the wall time was stale after an outage",
+        "48680608410529, the wall time was stale after an outage",
+        "12060063981252, money stayed held after the window had grown",
+        "187642779753886, a bid left 3.8 s after a stop",
+        "229665677828598, a broker answered for a generation that it knew only as closed",
+        "201044821797924, the check saw only the wins on a claimant's disks",
+        "233379881002783, periods closed together on wins that were not claimed",
+        "173263647454688, every copy of a bidder's claims was lost",
+        "144806780758286, a bidder moved to a lease whose permit was running out"
+    })
+    void keepsThePromises(long seed, String fault) {
+        assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
+                .as("simulate --seed %d --runs 1, in which once %s", seed, fault)
+                .isNull();
+    }
+}
