@@ -2,7 +2,6 @@ package org.tamberlane.admin;
 
 import java.io.IOException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
@@ -16,11 +15,14 @@ public interface Shard {
     /** Returns once the command is committed. After an exception, it may or may not be. */
     Result submit(Command command);
 
-    /**
-     * Runs an edit that must wait for the leader before it can submit. No permit for the campaign, if there is one of
-     * that id, outlasts what a submit at this moment would allow. It fails as quickly for want of a majority.
-     */
-    <T> T holding(String campaignId, Supplier<T> edit);
+    /** Holds a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
+    HeldEdit hold(String campaignId);
+
+    /** Returns once a majority of the replicas has answered, and fails within half a second otherwise. */
+    void requireMajority();
+
+    /** Whether {@link #catchUp} can expect an answer now. Writes need no such link, as another replica passes them on. */
+    boolean hearsLeader();
 
     /** Returns once this replica, win log included, has all that was acknowledged anywhere before the call. */
     void catchUp();
@@ -30,6 +32,22 @@ public interface Shard {
 
     /** Visits this replica's retained wins, in order, from row {@code fromRow} to the present end of the log. */
     void scanWins(long fromRow, WinVisitor visitor) throws IOException;
+
+    /** One campaign's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
+    interface HeldEdit extends AutoCloseable {
+        /** Throws if the edit must be refused for want of a majority, and never waits. */
+        void checkMajority();
+
+        /** Returns once the command is committed. After an exception, it may or may not be. */
+        Result submit(Command command);
+
+        /** Ends the edit, and returns once it may be answered as done. */
+        void finish();
+
+        /** Ends the edit without waiting, unless it has ended. */
+        @Override
+        void close();
+    }
 
     /** Hears each win of a scan. */
     @FunctionalInterface

@@ -34,6 +34,13 @@ public record Shards(List<Shard> all) {
         });
     }
 
+    public void requireMajority() {
+        onEach(shard -> {
+            shard.requireMajority();
+            return shard;
+        });
+    }
+
     /** Calls all the shards at once. */
     public <T> List<T> onEach(Function<Shard, T> call) {
         return all.stream().gather(Gatherers.mapConcurrent(all.size(), call)).toList();

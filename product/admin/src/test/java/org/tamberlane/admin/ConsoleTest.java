@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -120,6 +122,50 @@ class ConsoleTest {
             awaitText("#outcome", "Paused.");
             assertThat(nodes.second.get("/v1/campaigns/sale").text("status")).isEqualTo("paused");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPauseWaitsNeitherForAHungNodeNorForItsReads(boolean hung, @TempDir Path dir) throws IOException {
+        var reads = new CompletableFuture<Boolean>();
+        try (var nodes = new TestPair(dir)) {
+            nodes.first.put(campaign("sale"));
+            nodes.second.put(campaign("sale"));
+            browser.get(nodes.first.uri("/#token=" + TestApi.token("write")).toString());
+            awaitText("main h1", "Fleet");
+            browser.get(nodes.first.uri("/#/campaigns/sale").toString());
+            WebElement pause = control("#pause");
+            var reading = new CompletableFuture<Boolean>();
+            nodes.first.shardOf("sale").beforeCatchUp = () -> {
+                reading.complete(true);
+                reads.join();
+            };
+            reading.join();
+            nodes.cutOffFirst();
+            nodes.first.awake = hung ? reads : nodes.first.awake;
+
+            pause.click();
+
+            // The first node's calls never end, and the browser would wait 20 s or more for them.
+            new WebDriverWait(browser, Duration.ofSeconds(15))
+                    .until(_ -> text("#outcome").equals("Paused."));
+            assertThat(nodes.second.get("/v1/campaigns/sale").text("status")).isEqualTo("paused");
+        } finally {
+            reads.complete(true);
+        }
+    }
+
+    @Test
+    void typingStillReplacesASelectedBudgetThatAnotherTabHasChanged() {
+        open("write", "campaigns/sale");
+        typeBudget("");
+        api.patch("sale", "{\"daily_budget\": 12}");
+        awaitText(".money", "Free\n$12.00");
+
+        new Actions(browser).sendKeys("30", Keys.ENTER).perform();
+
+        awaitText("#outcome", "The budget is saved.");
+        assertThat(stored()).isEqualTo("30.00 active");
     }
 
     @Test

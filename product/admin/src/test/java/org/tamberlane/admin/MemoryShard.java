@@ -12,7 +12,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
@@ -22,9 +21,15 @@ import org.tamberlane.books.command.Result;
 /** Real books behind a replica that lags as far as it may: it applies nothing until it is told to catch up. */
 final class MemoryShard implements Shard {
     final List<Command> submitted = new CopyOnWriteArrayList<>();
+
+    /** The campaigns that are held now, once for each edit. */
     final List<String> held = new CopyOnWriteArrayList<>();
+
     volatile Consumer<Command> beforeSubmit = _ -> {};
     volatile Runnable beforeRead = () -> {};
+    volatile Runnable beforeCatchUp = () -> {};
+    volatile boolean hasMajority = true;
+    volatile boolean hearsLeader = true;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
     volatile long failingWinRow = -1;
@@ -42,9 +47,46 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public <T> T holding(String campaignId, Supplier<T> edit) {
+    public HeldEdit hold(String campaignId) {
         held.add(campaignId);
-        return edit.get();
+        return new HeldEdit() {
+            private boolean closed;
+
+            @Override
+            public void checkMajority() {
+                requireMajority();
+            }
+
+            @Override
+            public Result submit(Command command) {
+                return MemoryShard.this.submit(command);
+            }
+
+            @Override
+            public void finish() {
+                close();
+            }
+
+            @Override
+            public void close() {
+                if (!closed) {
+                    closed = true;
+                    held.remove(campaignId);
+                }
+            }
+        };
+    }
+
+    @Override
+    public void requireMajority() {
+        if (!hasMajority) {
+            throw new UnavailableException("this node can't reach a majority of the replicas");
+        }
+    }
+
+    @Override
+    public boolean hearsLeader() {
+        return hearsLeader;
     }
 
     /** As if it came through another node. */
@@ -62,7 +104,15 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public synchronized void catchUp() {
+    public void catchUp() {
+        beforeCatchUp.run();
+        if (!hearsLeader) {
+            throw new UnavailableException("no leader confirmed the read");
+        }
+        applyAll();
+    }
+
+    private synchronized void applyAll() {
         while (!unapplied.isEmpty()) {
             replica.apply(unapplied.remove(), wins::add);
         }

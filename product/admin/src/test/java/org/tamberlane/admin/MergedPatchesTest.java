@@ -46,7 +46,6 @@ class MergedPatchesTest {
         var answer = api.patch("a", patch).expect(200);
 
         assertThat(shard.submitted).hasSize(2);
-        assertThat(shard.held).isEmpty();
         assertThat(answer.json()).isEqualTo(api.get("/v1/campaigns/a").json());
         assertThat(List.of(answer.text("version"), answer.text("bid_cpm"))).containsExactly("3", "7.00");
         assertThat(answer.json().properties())
@@ -68,7 +67,6 @@ class MergedPatchesTest {
     void patchesThatAreValidOnlyApartAreNotMerged() {
         beforeNextSubmit(() -> api.patch("a", "{\"start_time\": \"2031-01-01T00:00:00Z\"}"));
         api.patch("a", "{\"end_time\": \"2030-01-01T00:00:00Z\"}").expect(400);
-        assertThat(shard.held).containsExactly("a");
     }
 
     @Test
@@ -80,8 +78,9 @@ class MergedPatchesTest {
     @Test
     void anEditThatThisReplicaCannotJudgeIsHeldBeforeTheLeaderIsAsked() {
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
+        shard.beforeSubmit = _ -> assertThat(shard.held).containsExactly("a");
         assertThat(api.patch("a", "{\"daily_budget\": 100}").text("version")).isEqualTo("3");
-        assertThat(shard.held).containsExactly("a");
+        assertThat(shard.held).isEmpty();
     }
 
     @Test
@@ -111,6 +110,30 @@ class MergedPatchesTest {
         assertThat(api.patch("a", "{\"daily_budget\": 2}", "Idempotency-Key", "k")
                         .text("daily_budget"))
                 .isEqualTo("2.00");
+    }
+
+    @Test
+    void aKeyedCallThatChangedNothingDoesNotUndoALaterPause() {
+        api.patch("a", "{\"status\": \"active\"}", "Idempotency-Key", "k").expect(200);
+        api.patch("a", "{\"status\": \"paused\"}").expect(200);
+
+        var repeat = api.patch("a", "{\"status\": \"active\"}", "Idempotency-Key", "k");
+
+        assertThat(repeat.expect(200).text("status")).isEqualTo("paused");
+        assertThat(api.get("/v1/campaigns/a").text("status")).isEqualTo("paused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFlightNeverLosesItsTotalBudgetToARace(boolean flightFirst) {
+        api.patch("a", "{\"total_budget\": 500, \"end_time\": \"2030-01-01T00:00:00Z\"}")
+                .expect(200);
+        shard.catchUp();
+        var patches = List.of("{\"pacing\": \"flight\"}", "{\"total_budget\": null}");
+        var inOrder = flightFirst ? patches : patches.reversed();
+        beforeNextSubmit(() -> api.patch("a", inOrder.getFirst()).expect(200));
+
+        assertThat(api.patch("a", inOrder.getLast()).expect(400).text("field")).isEqualTo("total_budget");
     }
 
     private void beforeNextSubmit(Runnable otherWrite) {

@@ -6,9 +6,11 @@ import static org.tamberlane.admin.TestApi.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.cli.BiddingCommand;
 import picocli.CommandLine;
@@ -31,6 +33,17 @@ class OtherNodesTest {
     @Test
     void itTriesTheOthers() {
         assertThat(stopBidding(nodes.first.uri("/").toString())).isZero();
+        assertThat(nodes.second.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @Test
+    @Timeout(30)
+    void itDoesNotWaitForAHungNode() {
+        nodes.first.awake = new CompletableFuture<>();
+
+        assertThat(stopBidding(nodes.first.uri("/") + "," + nodes.second.uri("/")))
+                .isZero();
+
         assertThat(nodes.second.get("/v1/bidding").text("enabled")).isEqualTo("false");
     }
 

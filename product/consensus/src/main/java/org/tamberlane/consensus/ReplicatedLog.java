@@ -136,6 +136,10 @@ public final class ReplicatedLog<R> {
         return guard.isFitToLead();
     }
 
+    public Gate.Stage stage() {
+        return guard.stage();
+    }
+
     public boolean isReplaying() {
         return guard.isReplaying();
     }

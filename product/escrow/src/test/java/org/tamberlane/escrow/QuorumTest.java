@@ -11,10 +11,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.quorum.EditScope;
+import org.tamberlane.escrow.quorum.PendingEdit;
+import org.tamberlane.escrow.quorum.PendingEdit.Step;
 import org.tamberlane.escrow.quorum.PendingHold;
 import org.tamberlane.escrow.quorum.PermitPoll;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
@@ -25,6 +29,7 @@ class QuorumTest {
     private static final long MILLI = Terms.NANOS_PER_MILLI;
     private static final String BROKER = "broker";
     private static final int CAMPAIGN = 7;
+    private static final int CAMPAIGNS = 10;
     private static final List<String> MEMBERS = List.of("a", "b", "c", "d", "e");
     private static final List<String> REPLACED = List.of("a", "b", "c", "d", "f");
 
@@ -35,6 +40,7 @@ class QuorumTest {
     private final PermitPoll poll = new PermitPoll(0, 0, 0);
     private BiPredicate<String, String> carries = (_, _) -> true;
     private FeedPosition applied = FeedPosition.START;
+    private @Nullable String leader;
     private long nowNanos;
     /** When the broker last renewed through the log. */
     private long loggedNanos;
@@ -59,38 +65,38 @@ class QuorumTest {
 
     @Test
     void anUrgentHoldStopsItsCampaignUntilTheBrokerHasTheEdit() {
-        PendingHold hold = replicas.get("a").hold(CAMPAIGN, true, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(200);
-        assertThat(poll.held()).containsExactly(CAMPAIGN);
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
 
         replicas.get("a").settle(hold, new FeedPosition(9, 0), nowNanos);
         applied = new FeedPosition(8, 0);
         run(2_000);
-        assertThat(hold.acknowledgeable()).isDone();
-        assertThat(poll.held()).containsExactly(CAMPAIGN);
+        assertThat(hold.isAcknowledgeable()).isTrue();
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
         assertThat(permitMillis()).isGreaterThan(1_300);
 
         applied = new FeedPosition(9, 0);
         run(200);
-        assertThat(poll.held()).isEmpty();
+        assertThat(poll.held(CAMPAIGNS)).isEmpty();
     }
 
     @Test
     void anotherHoldFirstKeepsThePermitFromGrowing() {
-        replicas.get("a").hold(CAMPAIGN, false, nowNanos);
+        replicas.get("a").hold(EditScope.campaign(CAMPAIGN), false, nowNanos);
         run(700);
-        assertThat(poll.held()).isEmpty();
+        assertThat(poll.held(CAMPAIGNS)).isEmpty();
         assertThat(permitMillis()).isBetween(700L, 820L);
 
         run(300);
-        assertThat(poll.held()).containsExactly(CAMPAIGN);
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
         assertThat(permitMillis()).isGreaterThan(1_300);
     }
 
     @Test
     void aReplicaThatMayHaveForgottenAHoldCountsOnlyAfterANewerRenewal() {
         carries = within("a", "b", "c");
-        replicas.get("a").hold(CAMPAIGN, true, nowNanos);
+        replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
         start("c");
         carries = within("c", "d", "e", BROKER);
@@ -104,9 +110,9 @@ class QuorumTest {
     @Test
     void justAfterAChangeOfMembersTheOldMajorityIsNeededToo() {
         carries = within("a", "b", "e");
-        PendingHold hold = replicas.get("a").hold(CAMPAIGN, true, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
-        assertThat(hold.noted()).isDone();
+        assertThat(hold.isNoted()).isTrue();
         membersByReplica.putAll(Map.of("c", REPLACED, "d", REPLACED));
         start("f");
         carries = within("c", "d", "f", BROKER);
@@ -123,7 +129,7 @@ class QuorumTest {
     @Test
     void aHoldWithoutAMajorityIsRefusedAndWithdrawn() {
         carries = (from, to) -> from.equals(BROKER) || to.equals(BROKER);
-        PendingHold hold = replicas.get("a").hold(CAMPAIGN, true, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(330);
         assertThat(hold.lacksMajority(nowNanos)).isFalse();
         run(20);
@@ -131,12 +137,12 @@ class QuorumTest {
 
         replicas.get("a").abandon(hold, nowNanos);
         run(200);
-        assertThat(poll.held()).isEmpty();
+        assertThat(poll.held(CAMPAIGNS)).isEmpty();
     }
 
     @Test
     void anEditIsNotAcknowledgedOnNotesThatMayHaveRunOut() {
-        PendingHold hold = replicas.get("a").hold(CAMPAIGN, true, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
         carries = within("a", "b");
         run(1_100);
@@ -144,11 +150,11 @@ class QuorumTest {
 
         replicas.get("a").settle(hold, new FeedPosition(9, 0), nowNanos);
         run(500);
-        assertThat(hold.acknowledgeable()).isNotDone();
+        assertThat(hold.isAcknowledgeable()).isFalse();
 
         carries = (_, _) -> true;
         run(200);
-        assertThat(hold.acknowledgeable()).isDone();
+        assertThat(hold.isAcknowledgeable()).isTrue();
     }
 
     @Test
@@ -169,7 +175,7 @@ class QuorumTest {
 
     @Test
     void aStopOutlastsRestartsOfAMinority() {
-        PendingHold hold = replicas.get("a").hold(Message.Hold.EVERY_CAMPAIGN, false, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
         run(2_000);
         start("b");
         start("c");
@@ -179,9 +185,86 @@ class QuorumTest {
         assertThat(permitMillis()).isNotPositive();
     }
 
+    @Test
+    void aCampaignThatTheNodeHasNotHeardOfIsHeldWithAllNewerOnes() {
+        PendingEdit edit = arrive(EditScope.unknownCampaign(CAMPAIGN));
+        run(3_000);
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(7, 8, 9);
+        assertThat(poll.held(CAMPAIGN)).containsExactly(CAMPAIGN);
+        assertThat(permitMillis()).isGreaterThan(1_300);
+
+        edit.close(nowNanos);
+        run(200);
+        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+    }
+
+    @Test
+    void aRecallMakesTheHoldOfItsArrivalUrgent() {
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        run(200);
+        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        edit.propose(100, true, nowNanos);
+        run(200);
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+    }
+
+    @Test
+    void anEditIsSentOnceItIsHeldAndAgainToEachNewLeader() {
+        leader = "b";
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, false, nowNanos);
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.WAIT);
+        run(50);
+        assertThat(List.of(edit.next(nowNanos), edit.next(nowNanos))).containsExactly(Step.SEND, Step.WAIT);
+        leader = "c";
+        assertThat(List.of(edit.next(nowNanos), edit.next(nowNanos))).containsExactly(Step.SEND, Step.WAIT);
+        run(700);
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.SEND);
+
+        edit.committed(new FeedPosition(9, 0));
+        edit.close(nowNanos);
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.PROCEED);
+    }
+
+    @Test
+    void anEditThatIsStillQueuedLearnsThatItHasNoMajority() {
+        carries = within("a", "b");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        run(350);
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void anEditIsRefusedWithinHalfASecondOfLosingItsMajority() {
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        run(1_000);
+        carries = within("a", "b");
+        for (int tick = 0; tick < 5; tick++) {
+            nowNanos += ReplicaEndpoint.TICK_NANOS;
+            replicas.get("a").tick(nowNanos);
+        }
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void anEditThatMayYetCommitKeepsItsHoldAfterItsRefusal() {
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        run(10_000);
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_COMMIT);
+        edit.close(nowNanos);
+        run(4_000);
+        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+    }
+
+    private PendingEdit arrive(EditScope scope) {
+        return new PendingEdit(replicas.get("a"), scope, () -> {}, nowNanos);
+    }
+
     private PendingHold stopHeldByABareMajority() {
         carries = within("a", "b", "c");
-        PendingHold hold = replicas.get("a").hold(Message.Hold.EVERY_CAMPAIGN, false, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
         run(2_000);
         assertThat(hold.lacksMajority(nowNanos)).isFalse();
         return hold;
@@ -201,7 +284,7 @@ class QuorumTest {
                 new ReplicaEndpoint(
                         0,
                         name,
-                        () -> new ReplicaView(1, null, membersByReplica.getOrDefault(name, MEMBERS)),
+                        () -> new ReplicaView(1, leader, membersByReplica.getOrDefault(name, MEMBERS)),
                         (to, message) -> send(name, to, message),
                         (_, _) -> {},
                         random,

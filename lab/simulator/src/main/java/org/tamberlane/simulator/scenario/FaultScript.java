@@ -75,6 +75,7 @@ final class FaultScript extends Script {
         }
         exchange.start();
         faults.start();
+        world.ledgers().forEach(node -> node.setBusy(true));
         long meanEditGapMillis = dice.spread(500, 15_000);
         long endMillis = scheduler.millis() + dice.between(20_000, 70_000);
         while (scheduler.millis() < endMillis || faults.isInLongFault()) {
@@ -86,6 +87,7 @@ final class FaultScript extends Script {
     private void recover() {
         trace("the faults end");
         faults.mendAll();
+        world.ledgers().forEach(node -> node.setBusy(false));
         exchange.bePunctual();
         scheduler.runFor(dice.between(0, 3_000));
         advertisers.fundAll();

@@ -22,7 +22,7 @@ final class Operator implements Observer {
     private static final long RETRY_MILLIS = 100;
 
     /** Longer than any node keeps trying, so an edit can't commit after the next one. */
-    private static final long PATIENCE_MILLIS = 11_000;
+    private static final long PATIENCE_MILLIS = 13_500;
 
     private record Subject(int shard, String name) {}
 

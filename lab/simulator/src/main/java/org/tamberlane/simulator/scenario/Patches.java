@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.Campaign;
@@ -52,9 +53,11 @@ final class Patches {
         boolean sameRest = wanted.pacing() == stored.pacing()
                 && wanted.offer()
                         .equals(stored.offer().withBidCpm(wanted.offer().bidCpm()));
-        return parts.isEmpty() || !sameRest
-                ? Optional.empty()
-                : Optional.of(new Command.Edit(
-                        "simulator", List.of(Merge.write(parts, PackedCampaign.of(read), PackedCampaign.of(patched)))));
+        if (parts.isEmpty() || !sameRest) {
+            return Optional.empty();
+        }
+        CampaignWrite write = Merge.write(parts, PackedCampaign.of(read), PackedCampaign.of(patched));
+        // One that can't be merged would be refused for its old reading.
+        return write.merge() == null ? Optional.empty() : Optional.of(new Command.Edit("simulator", List.of(write)));
     }
 }

@@ -1,77 +1,106 @@
 package org.tamberlane.simulator.world;
 
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.HoldPlan;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.quorum.PendingHold;
+import org.tamberlane.escrow.quorum.EditScope;
+import org.tamberlane.escrow.quorum.PendingEdit;
 
-/**
- * An admin's edit at the replica that took it. The replica gets a majority to hold it, sends it to each new leader until one
- * confirms it, and acknowledges it once a majority will keep the hold for as long as a broker could be without the edit.
- */
+/** Runs the real {@link PendingEdit} for an admin's call, and carries its commands. */
 final class EditCall {
     private static final long POLL_MILLIS = 10;
-    private static final long PATIENCE_MILLIS = 10_000;
+    private static final long LONGEST_QUEUE_MILLIS = 2_500;
 
     private final Replica replica;
     private final LedgerNode node;
-    private final Command edit;
+    private final Command command;
     private final Consumer<Boolean> caller;
-    private final long arrivedMillis;
-    private final HoldPlan plan;
-    private @Nullable PendingHold hold;
-    private long sentInTerm;
+    private final PendingEdit edit;
+    private final long plannedMillis;
+    private boolean proposed;
+    private int copiesSent;
     private boolean committed;
     private boolean answered;
 
-    EditCall(Replica replica, LedgerNode node, Command edit, Consumer<Boolean> caller) {
+    EditCall(Replica replica, LedgerNode node, Command command, Consumer<Boolean> caller) {
         this.replica = replica;
         this.node = node;
-        this.edit = edit;
+        this.command = command;
         this.caller = caller;
-        arrivedMillis = node.world.scheduler().millis();
-        plan = HoldPlan.of(edit, replica.log.books().state());
-        hold = plan.start() == HoldPlan.Start.ON_ARRIVAL ? newHold() : null;
+        // Dice of its own, which leave the world's alone.
+        var troubles = new SplittableRandom(node.world.scheduler().nanos());
+        boolean troubled = node.isBusy();
+        EditScope scope = HoldPlan.scopeOf(command, replica.log.books().state().campaignNumbers());
+        if (troubled && scope.kind() == EditScope.Kind.CAMPAIGN && troubles.nextInt(4) == 0) {
+            // The replica is too far behind to know the campaign.
+            scope = EditScope.unknownCampaign(troubles.nextInt(scope.campaign() + 1));
+        }
+        long queueMillis = troubled && troubles.nextInt(4) == 0 ? troubles.nextLong(LONGEST_QUEUE_MILLIS) : 0;
+        plannedMillis = node.world.scheduler().millis() + queueMillis;
+        edit = new PendingEdit(replica.endpoint, scope, () -> {}, node.clockNanos());
     }
 
     void poll() {
-        long waitedMillis = node.world.scheduler().millis() - arrivedMillis;
-        boolean lacksNotes = !committed && hold != null && !hold.noted().isDone();
-        if (committed && (hold == null || hold.acknowledgeable().isDone())) {
-            answer(true);
-        } else if (waitedMillis >= PATIENCE_MILLIS
-                || (!committed && hold != null && hold.lacksMajority(node.clockNanos()))) {
-            if (!committed && hold != null) {
-                replica.endpoint.abandon(hold, node.clockNanos());
+        if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
+            proposed = true;
+            edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
+        }
+        switch (edit.next(node.clockNanos())) {
+            case SEND -> send();
+            case NO_MAJORITY, NO_COMMIT -> answer(false);
+            case PROCEED -> {
+                if (committed) {
+                    answer(true);
+                }
             }
-            answer(false);
-        } else {
-            LedgerNode leader = replica.leaderInReach();
-            if (!committed && !lacksNotes && leader != null && sentInTerm != replica.term()) {
-                sentInTerm = replica.term();
-                replica.log.forward(node, leader, sentInTerm, edit, this::onCommit);
-            }
+            case WAIT -> {}
+        }
+        if (!answered) {
             node.runAfter(POLL_MILLIS, this::poll);
         }
     }
 
-    private void onCommit(FeedPosition position) {
-        if (!committed && !answered && plan.start() != HoldPlan.Start.NEVER) {
-            hold = hold == null ? newHold() : hold;
-            replica.endpoint.settle(hold, plan.settledAt(position), node.clockNanos());
+    /** Without a leader in reach, it tries the other replicas in turn. */
+    private void send() {
+        List<LedgerNode> all = node.world.ledgers();
+        LedgerNode via = replica.leaderInReach() != null ? node : all.get(copiesSent++ % all.size());
+        if (!via.isRunning() || !node.world.network().connects(node, via)) {
+            return;
         }
-        committed = true;
+        Replica passing = via.replica(replica.log.number());
+        LedgerNode leader = passing.leaderInReach();
+        if (leader == null) {
+            edit.failed(node.clockNanos());
+        } else if (via.equals(node)) {
+            replica.log.forward(node, leader, replica.term(), command, this::onCommit);
+        } else {
+            long hopMillis = node.world.network().oneWayMillis(node, via);
+            via.runAfter(
+                    hopMillis,
+                    () -> replica.log.forward(via, leader, passing.term(), command, position -> {
+                        if (node.replica(replica.log.number()).equals(replica)
+                                && node.world.network().carries(via, node)) {
+                            node.runAfter(hopMillis, () -> onCommit(position));
+                        }
+                    }));
+        }
     }
 
-    private PendingHold newHold() {
-        return replica.endpoint.hold(plan.campaign(), plan.urgent(), node.clockNanos());
+    private void onCommit(FeedPosition position) {
+        if (!committed && !answered) {
+            committed = true;
+            edit.committed(position);
+            edit.close(node.clockNanos());
+        }
     }
 
     private void answer(boolean acknowledged) {
         answered = true;
-        node.world.observers.forEach(observer -> observer.answered(node, edit, acknowledged));
+        edit.close(node.clockNanos());
+        node.world.observers.forEach(observer -> observer.answered(node, command, acknowledged));
         caller.accept(acknowledged);
     }
 }

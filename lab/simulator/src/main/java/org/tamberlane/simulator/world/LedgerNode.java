@@ -11,6 +11,7 @@ import org.tamberlane.escrow.message.Message;
 public final class LedgerNode extends Node {
     private final List<Replica> replicas = new ArrayList<>();
     private long wallErrorMillis;
+    private boolean busy;
     private BooksSettings inFleetFile = world.layout().settings();
 
     LedgerNode(World world, String name, int region) {
@@ -20,6 +21,15 @@ public final class LedgerNode extends Node {
     /** Steps the wall clock to this far ahead of the truth. */
     public void setWallError(long millis) {
         wallErrorMillis = millis;
+    }
+
+    /** While it is busy, some edits wait in a queue, and some name a campaign that it has yet to hear of. */
+    public void setBusy(boolean isBusy) {
+        busy = isBusy;
+    }
+
+    boolean isBusy() {
+        return busy;
     }
 
     /** Takes effect when the process next starts. */

@@ -8,6 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of permits from a majority, of holds on edits, and of reaching the leader through any replica. */
 final class QuorumMutants {
     private static final String BOARD = "escrow/quorum/HoldBoard";
+    private static final String EDIT = "escrow/quorum/PendingEdit";
     private static final String POLL = "escrow/quorum/PermitPoll";
     private static final String REGION_LEASE = "escrow/broker/RegionLease";
 
@@ -21,6 +22,21 @@ final class QuorumMutants {
                         .under(Fault.CUT_REGION, Fault.CUT_LINKS),
                 new Mutant("a vote names the held campaigns", new Edit(BOARD, "held.add(hold.campaign());", ""))
                         .under(Fault.SLOW_DISK),
+                new Mutant(
+                                "a hold on an unknown campaign covers all newer ones",
+                                new Edit(BOARD, "hold.andNewer() ?", "false ?"))
+                        .under(Fault.SLOW_DISK),
+                new Mutant(
+                                "an edit is held before it queues",
+                                new Edit(EDIT, "scope.isHeldOnArrival() ? newHold(nowNanos) : null", "null"),
+                                new Edit(
+                                        EDIT, "if (recalls && hold != null)", "hold = newHold(nowNanos); if (recalls)"))
+                        .under(Fault.SLOW_DISK),
+                new Mutant(
+                                "an edit is refused without a majority",
+                                new Edit(EDIT, "hold != null && hold.lacksMajority(nowNanos)", "false"),
+                                new Edit(EDIT, "hold == null || hold.isNoted()", "true"))
+                        .under(Fault.CUT_REGION, Fault.CUT_LINKS),
                 new Mutant(
                                 "a hold that names no campaign keeps permits from growing",
                                 new Edit(BOARD, "Math.max(0, PERMIT_NANOS - ageNanos)", "PERMIT_NANOS"))

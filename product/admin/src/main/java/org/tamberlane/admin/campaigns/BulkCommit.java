@@ -15,6 +15,8 @@ import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.campaigns.BulkPlan.Planned;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.file.Row;
 
@@ -81,8 +83,9 @@ final class BulkCommit {
 
     private List<Row> commitBatch(Batch batch) {
         long startNanos = System.nanoTime();
-        List<WriteOutcome> outcomes = new Editor(batch.shard, actor)
-                .commit(batch.rows.stream().map(Planned::change).toList(), EditKeys.fresh());
+        var edit = new Command.Edit(
+                actor, batch.rows.stream().map(row -> row.change().write()).toList());
+        List<WriteOutcome> outcomes = ((Result.Edited) batch.shard.submit(edit.withKey(EditKeys.fresh()))).outcomes();
         window.committedIn(System.nanoTime() - startNanos);
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {

@@ -42,12 +42,38 @@ public record CampaignRoutes(Shards shards) {
     }
 
     private void write(Call call, Edit.Mode mode) throws IOException {
-        ObjectNode json = call.json();
+        if (call.query().flag("dry_run")) {
+            var plan = planner(call, mode, call.json());
+            PackedCampaign stored = shards.readLatest(call.id(), reports -> reports.packedCampaign(call.id()))
+                    .orElse(null);
+            Tally.sendDryRun(List.of(plan.apply(stored)), call.reply());
+            return;
+        }
+        Editor.Written written;
+        try (var editor = new Editor(shards.of(call.id()), call.id(), call.actor())) {
+            ObjectNode json = call.json(editor);
+            var plan = planner(call, mode, json);
+            written = editor.write(
+                    EditKeys.of(call, json), call.header(EditKeys.HEADER).isPresent(), plan);
+        }
+        call.ticket().whileWaiting(() -> {});
+        if (call.ticket().lane() == Lane.LARGE_EDIT) {
+            // Only now, so that no cut waits for the answers to others.
+            call.ticket()
+                    .moveTo(
+                            Lane.EDIT_ANSWER,
+                            (long) Lane.EXPANSION * written.campaign().offer().length);
+        }
+        send(call, written.created() ? 201 : 200, written.campaign().unpack());
+    }
+
+    /** What the call would do to a stored campaign, or to none. */
+    private static Function<@Nullable PackedCampaign, Change> planner(Call call, Edit.Mode mode, ObjectNode json) {
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
         var edit = new Edit(mode, json.put("id", call.id()), conditions(call));
-        Function<@Nullable PackedCampaign, Change> plan = stored -> {
+        return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
                 throw Problem.noCampaign(call.id());
             }
@@ -63,20 +89,6 @@ public record CampaignRoutes(Shards shards) {
             }
             return edit.against(stored);
         };
-        var editor = new Editor(shards.of(call.id()), call.actor());
-        if (call.query().flag("dry_run")) {
-            Tally.sendDryRun(List.of(editor.planOnLatest(call.id(), plan)), call.reply());
-            return;
-        }
-        Editor.Written written = editor.write(call.id(), EditKeys.of(call, json), plan);
-        if (call.ticket().lane() == Lane.LARGE_EDIT) {
-            // Only now, so that no cut waits for the answers to others.
-            call.ticket()
-                    .moveTo(
-                            Lane.EDIT_ANSWER,
-                            (long) Lane.EXPANSION * written.campaign().offer().length);
-        }
-        send(call, written.created() ? 201 : 200, written.campaign().unpack());
     }
 
     private static @Nullable LongPredicate conditions(Call call) {

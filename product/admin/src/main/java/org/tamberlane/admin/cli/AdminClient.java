@@ -97,12 +97,18 @@ public final class AdminClient implements AutoCloseable {
 
     /** The body of a successful answer. A refusal becomes a {@link UserError}. */
     public InputStream send(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
+        return send(path, ANSWER_LIMIT, complete);
+    }
+
+    /** @param patience how long a node may be silent while there is another to try */
+    InputStream send(String path, Duration patience, Consumer<HttpRequest.Builder> complete)
+            throws InterruptedException {
         List<String> failures = new ArrayList<>();
         String key = UUID.randomUUID().toString();
         for (int tried = 0; tried < urls.size(); tried++) {
             URI url = urls.get(tried);
             var request = HttpRequest.newBuilder(URI.create(url.toString().replaceAll("/+$", "") + path))
-                    .timeout(ANSWER_LIMIT)
+                    .timeout(tried + 1 < urls.size() ? patience : ANSWER_LIMIT)
                     .header(EditKeys.HEADER, key)
                     .header("Authorization", "Bearer " + token);
             complete.accept(request);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.Subcommand;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Parameters;
         name = "bidding",
         description = "The stop switch, for everything, a region or an exchange. Wins are still taken.")
 public final class BiddingCommand extends AdminCommand implements Subcommand {
+    /** A hung node must not keep the bidding going. */
+    private static final Duration NEXT_NODE_AFTER = Duration.ofSeconds(1);
+
     @Parameters(paramLabel = "ACTION", arity = "0..1", description = "stop, start or status (the default).")
     private String action = "status";
 
@@ -49,6 +53,7 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
                 .toString();
         return client.send(
                 "/v1/bidding",
+                NEXT_NODE_AFTER,
                 request -> request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body)));
     }
 

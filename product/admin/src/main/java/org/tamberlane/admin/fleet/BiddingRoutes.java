@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
@@ -38,7 +39,7 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
     }
 
     private void turn(Call call) throws IOException {
-        ObjectNode json = call.json();
+        ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
         Switch once = turn.withKey(EditKeys.of(call, json));
         if (turn.stopped()
@@ -51,7 +52,12 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
         }
         shards.onEach(shard -> shard.submit(once));
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
-        send(call);
+        if (shards.all().stream().allMatch(Shard::hearsLeader)) {
+            send(call);
+        } else {
+            // The turn is made, and must not look refused for want of a read.
+            send(call, stops().stream().map(turn::applyTo).toList());
+        }
     }
 
     private static boolean namesTooMany(Stops stops) {
@@ -86,10 +92,13 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
         return name;
     }
 
-    /** If a failed call left the shards apart, a switch shows as stopped only where all of them have stopped it. */
     private void send(Call call) throws IOException {
         shards.catchUp();
-        List<Stops> stops = stops();
+        send(call, stops());
+    }
+
+    /** If a failed call left the shards apart, a switch shows as stopped only where all of them have stopped it. */
+    private static void send(Call call, List<Stops> stops) throws IOException {
         ObjectNode json =
                 Json.MAPPER.createObjectNode().put("enabled", !stops.stream().allMatch(Stops::everything));
         inAll(stops, Stops::regions).forEach(json.putArray("stopped_regions")::add);

@@ -27,6 +27,7 @@ public final class Admission {
     public final class Ticket implements AutoCloseable {
         private final LaneQueue.Place place;
         private Lane lane = Lane.NONE;
+        private Runnable whileWaiting = () -> {};
 
         Ticket(Client client) {
             place = new LaneQueue.Place(client);
@@ -42,8 +43,13 @@ public final class Admission {
         /** Waits for room for more heap in the lane that it is in. */
         public void take(long heapBytes) {
             if (lane != Lane.NONE) {
-                queue().take(place, heapBytes);
+                queue().take(place, heapBytes, whileWaiting);
             }
+        }
+
+        /** From now on, runs a check often while the call waits for room. If that throws, the wait ends. */
+        public void whileWaiting(Runnable check) {
+            whileWaiting = check;
         }
 
         public Lane lane() {

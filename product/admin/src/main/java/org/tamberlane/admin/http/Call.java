@@ -10,9 +10,12 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -26,6 +29,23 @@ import org.tamberlane.campaign.json.Json;
  */
 public record Call(HttpExchange exchange, String actor, String id, Query query, Reply reply, Admission.Ticket ticket) {
     private static final int MAX_JSON_MIB = 16;
+
+    /** A body that takes longer than this to read is waiting for its sender. */
+    private static final Duration SLOW_BODY = Duration.ofSeconds(1);
+
+    /** An edit that must take effect in time however long it queues here, but not while its own sender keeps it waiting. */
+    public interface Arrival {
+        Arrival NONE = new Arrival() {};
+
+        /** The body is here, or waits only for this node. It may be called again. */
+        default void hold() {}
+
+        /** The sender is slow, so the edit has not arrived after all. Any thread may call it. */
+        default void release() {}
+
+        /** Throws if there is no point in waiting longer. */
+        default void check() {}
+    }
 
     public Optional<String> header(String name) {
         return Optional.ofNullable(exchange.getRequestHeaders().get(name)).map(values -> String.join(",", values));
@@ -56,19 +76,45 @@ public record Call(HttpExchange exchange, String actor, String id, Query query, 
         return campaign.unpack();
     }
 
-    /**
-     * The body as an object, whatever type it claims to be. A small one takes its place among the edits only when it
-     * has all arrived, so that no slow sender keeps a budget cut waiting.
-     */
+    /** The body as an object, whatever type it claims to be. */
     public ObjectNode json() throws IOException {
+        return json(Arrival.NONE);
+    }
+
+    /** A small body takes its place among the edits only when it is all here, so that no slow sender keeps a cut waiting. */
+    public ObjectNode json(Arrival arrival) throws IOException {
         InputStream body = body(MAX_JSON_MIB);
         byte[] bytes = body.readNBytes(Lane.SMALL_BYTES + 1);
+        arrival.hold();
+        ticket.whileWaiting(arrival::check);
         if (bytes.length <= Lane.SMALL_BYTES) {
             ticket.moveTo(Lane.EDIT, 0);
-        } else {
-            ticket.moveTo(Lane.UPLOAD, Lane.EXPANSION * declaredBytes().orElse((long) MAX_JSON_MIB << 20));
-            bytes = new SequenceInputStream(new ByteArrayInputStream(bytes), body).readAllBytes();
+            return parse(bytes);
         }
+        ticket.moveTo(Lane.UPLOAD, Lane.EXPANSION * declaredBytes().orElse((long) MAX_JSON_MIB << 20));
+        var slow =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, SLOW_BODY.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> released = slow.thenAccept(isSlow -> {
+            if (isSlow) {
+                arrival.release();
+            }
+        });
+        try {
+            bytes = new SequenceInputStream(new ByteArrayInputStream(bytes), body).readAllBytes();
+        } finally {
+            slow.complete(false);
+            released.join();
+        }
+        arrival.hold();
+        return parse(bytes);
+    }
+
+    /** A small body as an object, for a call that no queue may delay. */
+    public ObjectNode jsonAtOnce() throws IOException {
+        return parse(body(1).readAllBytes());
+    }
+
+    private static ObjectNode parse(byte[] bytes) {
         try {
             String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
             return Json.parseObject(text.startsWith("\uFEFF") ? text.substring(1) : text);

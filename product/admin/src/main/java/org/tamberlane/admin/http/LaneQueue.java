@@ -13,7 +13,7 @@ import org.tamberlane.admin.UnavailableException;
  */
 final class LaneQueue {
     private static final int MAX_WAITING = 2_048;
-    private static final long STALL_CHECK_MILLIS = 250;
+    private static final long CHECK_MILLIS = 50;
 
     /** One call's share of the lane. */
     static final class Place {
@@ -41,14 +41,15 @@ final class LaneQueue {
     }
 
     /** Returns once the call is running with this many more bytes. Whether or not it throws, call {@link #leave}. */
-    void take(Place place, long moreBytes) {
+    void take(Place place, long moreBytes, Runnable whileWaiting) {
         long startNanos = System.nanoTime();
         CountDownLatch granted = ask(place, moreBytes);
         try {
-            while (!granted.await(STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+            while (!granted.await(CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
                 if (System.nanoTime() - startNanos > maxWait.toNanos()) {
                     throw busy();
                 }
+                whileWaiting.run();
                 dropStalled();
             }
         } catch (InterruptedException e) {

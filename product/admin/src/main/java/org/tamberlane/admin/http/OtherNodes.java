@@ -37,6 +37,7 @@ public record OtherNodes(Supplier<FleetConfig> fleet) {
         }
         answer.set("Access-Control-Allow-Methods", "GET, PUT, PATCH");
         answer.set("Access-Control-Allow-Headers", "Authorization, " + EditKeys.HEADER);
+        answer.set("Access-Control-Max-Age", "600");
         exchange.sendResponseHeaders(204, -1);
         exchange.close();
         return true;

@@ -19,33 +19,65 @@ export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
 /** The origins to try, the last that served first. The others are known only to a page that a ledger node served. */
 let origins = [location.origin];
 
-/** @type {(path: string, token: string, request: RequestInit) => Promise<Response>} */
-async function fetchAnywhere(path, token, request) {
+/** How long a node may be silent before the next is asked as well. A node with no majority refuses an edit in 0.5 s. */
+const NEXT_NODE_MILLIS = { edit: 700, read: 2000 };
+
+/**
+ * The first answer that is not a 503, or else the last failure. An edit's key makes it count once, however many nodes get it.
+ * @type {(path: string, token: string, request: RequestInit) => Promise<Response>}
+ */
+function fetchAnywhere(path, token, request) {
   const headers = { Authorization: `Bearer ${token}` };
   if (request.method) {
     headers["Idempotency-Key"] = crypto.getRandomValues(new Uint32Array(4)).join("-");
   }
-  const tried = new Set();
-  const untried = () => origins.find((origin) => !tried.has(origin));
-  for (;;) {
-    const origin = untried();
-    tried.add(origin);
-    try {
+  /** @type {Map<string, AbortController>} */
+  const tried = new Map();
+  let waiting = 0;
+  let timer = 0;
+  let answered = false;
+  return new Promise((resolve, reject) => {
+    /** Says whether there was a node left to ask. */
+    function askNext() {
+      clearTimeout(timer);
+      const origin = origins.find((each) => !tried.has(each));
+      if (origin) {
+        ask(origin);
+        timer = setTimeout(askNext, NEXT_NODE_MILLIS[request.method ? "edit" : "read"]);
+      }
+      return origin !== undefined;
+    }
+
+    /** @type {(origin: string) => Promise<void>} */
+    async function ask(origin) {
+      const abort = new AbortController();
+      tried.set(origin, abort);
+      waiting++;
       const url = origin === location.origin ? `v1/${path}` : `${origin}/v1/${path}`;
-      const response = await fetch(url, { ...request, headers, signal: AbortSignal.timeout(30_000) });
-      const nodes = response.headers.get("Admin-Nodes")?.split(" ") ?? [];
+      const signal = AbortSignal.any([abort.signal, AbortSignal.timeout(30_000)]);
+      // With its cache in play, a browser keeps an edit waiting behind a read of the same URL.
+      const outcome = await fetch(url, { ...request, headers, signal, cache: "no-store" }).catch((error) => error);
+      waiting--;
+      if (answered) {
+        return;
+      }
+      const isResponse = outcome instanceof Response;
+      const nodes = (isResponse && outcome.headers.get("Admin-Nodes")?.split(" ")) || [];
+      answered = isResponse && outcome.status !== 503;
       if (nodes.includes(location.origin)) {
-        origins = [...new Set([origin, ...nodes])];
+        origins = [...new Set([answered ? origin : origins[0], ...nodes])];
       }
-      if (response.status !== 503 || !untried()) {
-        return response;
-      }
-    } catch (error) {
-      if (!untried()) {
-        throw error;
+      if (answered) {
+        clearTimeout(timer);
+        tried.forEach((other) => other !== abort && other.abort());
+        resolve(outcome);
+      } else if (!askNext() && waiting === 0) {
+        (isResponse ? resolve : reject)(outcome);
       }
     }
-  }
+
+    askNext();
+  });
 }
 
 /** @type {(path: string, request?: RequestInit) => Promise<any>} */

@@ -44,7 +44,12 @@ export function campaignControls(path, show) {
   function update() {
     element.hidden = false;
     if (replacing === null && budget.value !== campaign.daily_budget) {
+      // A new value drops the selection, and what the user typed to replace the old one would be added to its end.
+      const focused = document.activeElement === budget;
       budget.value = campaign.daily_budget;
+      if (focused) {
+        budget.select();
+      }
     }
     budget.readOnly = sending;
     save.disabled = sending || replacing === null;

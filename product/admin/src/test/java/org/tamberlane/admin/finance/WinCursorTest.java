@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.books.Books;
@@ -30,8 +29,16 @@ class WinCursorTest {
         }
 
         @Override
-        public <T> T holding(String campaignId, Supplier<T> edit) {
+        public HeldEdit hold(String campaignId) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void requireMajority() {}
+
+        @Override
+        public boolean hearsLeader() {
+            return true;
         }
 
         @Override

@@ -1,7 +1,12 @@
 package org.tamberlane.books.command;
 
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.codec.PackedCampaign;
 
 /**
@@ -22,5 +27,18 @@ public record CampaignWrite(
 
     public CampaignWrite(Campaign campaign, long basedOnVersion) {
         this(PackedCampaign.of(campaign), basedOnVersion);
+    }
+
+    /** A patch of nothing. Its outcome has the campaign as it stands at that point of the log, if there is one. */
+    public static CampaignWrite read(String id) {
+        var nothing = new Money(0);
+        var offer = new Offer(id, nothing, "UTC", null, null, Targeting.EVERYTHING, List.of());
+        var blank = new Campaign(
+                offer, "", Campaign.Status.ACTIVE, nothing, null, Campaign.Pacing.EVEN, Campaign.UNVERSIONED);
+        return new CampaignWrite(PackedCampaign.of(blank), ANY_VERSION, new Merge(Set.of(), 0));
+    }
+
+    public boolean isRead() {
+        return merge != null && merge.parts().isEmpty();
     }
 }

@@ -80,7 +80,7 @@ public sealed interface Command {
             return new Edit(actor, writes, zones, newKey);
         }
 
-        /** With the rules of the node that proposes it. */
+        /** With the rules of the node that proposes it. The books may have those of a zone that it lacks. */
         public Edit(String actor, List<CampaignWrite> writes) {
             this(
                     actor,
@@ -88,8 +88,7 @@ public sealed interface Command {
                     writes.stream()
                             .map(write -> write.campaign().outline().offer().zoneName())
                             .distinct()
-                            .map(name -> Zone.onThisNode(name)
-                                    .orElseThrow(() -> new IllegalArgumentException("unknown time zone " + name)))
+                            .flatMap(name -> Zone.onThisNode(name).stream())
                             .toList());
         }
     }

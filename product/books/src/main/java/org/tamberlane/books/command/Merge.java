@@ -16,7 +16,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * The parts of a campaign that a patch sets. The books take those from the write and the others from the campaign as it
- * then stands. No validation rule may span two parts, since the books do not validate.
+ * then stands. They do not validate, so a patch that could break a rule between two parts is never merged.
  *
  * @param restDigest if it sets {@link Part#REST}, of the rest that it was worked out from
  */
@@ -41,8 +41,17 @@ public record Merge(Set<Part> parts, long restDigest) {
         }
     }
 
+    /** Whether {@code after} relies on, or takes away, a part that another patch might be setting: a flight's total budget. */
+    private static boolean needsOtherParts(Set<Part> parts, Campaign before, Campaign after) {
+        boolean startsFlight = after.pacing() == Campaign.Pacing.FLIGHT && before.pacing() != Campaign.Pacing.FLIGHT;
+        return startsFlight || (parts.contains(Part.TOTAL_BUDGET) && after.totalBudget() == null);
+    }
+
     /** The write for a patch that makes {@code after} of {@code before}. It has no creatives unless it needs them. */
     public static CampaignWrite write(Set<Part> parts, PackedCampaign before, PackedCampaign after) {
+        if (needsOtherParts(parts, before.outline(), after.outline())) {
+            return new CampaignWrite(after, before.version());
+        }
         return parts.contains(Part.REST)
                 ? new CampaignWrite(after, before.version(), new Merge(parts, restDigestOf(before)))
                 : new CampaignWrite(PackedCampaign.of(after.outline()), before.version(), new Merge(parts, 0));

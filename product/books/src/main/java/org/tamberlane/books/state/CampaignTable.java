@@ -30,6 +30,7 @@ final class CampaignTable {
     private final Timeline timeline;
     private final History history;
     final Calendar calendar;
+    final CampaignNumbers numbers = new CampaignNumbers();
     final Zones zones = new Zones();
     final Feed<Listing> listings = new Feed<>();
     final Feed<Definition> definitions = new Feed<>();
@@ -263,6 +264,7 @@ final class CampaignTable {
         byNumber.add(book);
         offerBytes += book.definition.offer().length;
         byId.put(book.terms.id(), book);
+        numbers.add(book.terms.id(), book.number());
 
         calendar.schedule(book);
     }

@@ -170,6 +170,10 @@ public final class ShardState {
         return campaigns.byId();
     }
 
+    public CampaignNumbers campaignNumbers() {
+        return campaigns.numbers;
+    }
+
     public @Nullable CampaignBook campaign(int number) {
         return campaigns.get(number);
     }

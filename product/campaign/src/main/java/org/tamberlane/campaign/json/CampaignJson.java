@@ -24,6 +24,9 @@ public final class CampaignJson {
     private static final Money MAX_BID_CPM = Money.parse("100000");
     private static final int MAX_CREATIVES = 100;
 
+    /** A patch of only these is valid on any stored campaign, whatever else is wrong with that. */
+    private static final Set<String> BRAKES = Set.of("id", "version", "status", "daily_budget", "total_budget");
+
     private CampaignJson() {}
 
     public static Campaign parse(String json) {
@@ -36,16 +39,19 @@ public final class CampaignJson {
 
     /** A campaign to take the place of {@code stored}, whose flaws it may keep. */
     public static Campaign read(ObjectNode json, @Nullable PackedCampaign stored) {
-        Campaign campaign = new Value(json, "").object(fields -> campaign(fields, offer(fields)));
+        Campaign campaign = new Value(json, "").object(fields -> campaign(fields, offer(fields), stored));
         Flaws.refuseNew(campaign, () -> stored == null ? List.of() : Flaws.of(stored.unpack()));
         return campaign;
     }
 
     /** The campaign that results from a JSON merge patch. A patch of budgets, say, leaves the creatives unread. */
     public static PackedCampaign patch(PackedCampaign stored, ObjectNode patch) {
+        if (onlyBrakes(stored, patch)) {
+            return stored.withOutline(new Value(patch, "").object(fields -> withBrakes(stored.outline(), fields)));
+        }
         if (!patch.has("targeting") && !patch.has("creatives")) {
             return stored.withOutline(new Value(Json.merge(write(stored.outline()), patch), "")
-                    .object(fields -> campaign(fields, outline(fields))));
+                    .object(fields -> campaign(fields, outline(fields), stored)));
         }
         Campaign base = stored.unpack();
         if (patch.has("creatives")) {
@@ -81,7 +87,29 @@ public final class CampaignJson {
         return json;
     }
 
-    private static Campaign campaign(Fields fields, Offer offer) {
+    private static boolean onlyBrakes(PackedCampaign stored, ObjectNode patch) {
+        return (!patch.has("id") || stored.id().equals(patch.get("id").textValue()))
+                && patch.propertyStream()
+                        .allMatch(field -> BRAKES.contains(field.getKey())
+                                && !field.getValue().isNull());
+    }
+
+    private static Campaign withBrakes(Campaign stored, Fields fields) {
+        fields.ignore("id");
+        Money total = fields.optional("total_budget", value -> value.money(MAX_BUDGET));
+        return stored.withStatus(fields.optional("status", stored.status(), value -> value.oneOf(Status.values())))
+                .withDailyBudget(
+                        fields.optional("daily_budget", stored.dailyBudget(), value -> value.money(MAX_BUDGET)))
+                .withTotalBudget(total == null ? stored.totalBudget() : total)
+                .withVersion(
+                        fields.optional("version", stored.version(), value -> value.wholeNumber(0, Long.MAX_VALUE)));
+    }
+
+    private static boolean isFlightWithoutTotal(Campaign campaign) {
+        return campaign.pacing() == Pacing.FLIGHT && campaign.totalBudget() == null;
+    }
+
+    private static Campaign campaign(Fields fields, Offer offer, @Nullable PackedCampaign stored) {
         fields.ignore("warnings"); // A read may add them, and what was read can be written back.
         var campaign = new Campaign(
                 offer,
@@ -91,7 +119,7 @@ public final class CampaignJson {
                 fields.optional("total_budget", value -> value.money(MAX_BUDGET)),
                 fields.optional("pacing", Pacing.EVEN, value -> value.oneOf(Pacing.values())),
                 fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)));
-        if (campaign.pacing() == Pacing.FLIGHT && campaign.totalBudget() == null) {
+        if (isFlightWithoutTotal(campaign) && (stored == null || !isFlightWithoutTotal(stored.outline()))) {
             throw fields.invalid("total_budget", "is required when pacing is flight");
         }
         if (campaign.pacing() == Pacing.FLIGHT && offer.endTime() == null) {

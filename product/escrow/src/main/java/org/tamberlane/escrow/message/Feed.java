@@ -23,6 +23,7 @@ public final class Feed<T extends Feed.Item> {
     private final Int2ObjectOpenHashMap<T> byCampaign = new Int2ObjectOpenHashMap<>();
     private final TreeMap<Long, T> bySequence = new TreeMap<>();
     private long lastSequence;
+    private int campaignCount;
 
     /** Adds an item unless the feed has already passed its sequence, and says whether it did. */
     public boolean add(T item) {
@@ -35,6 +36,7 @@ public final class Feed<T extends Feed.Item> {
         }
         bySequence.put(item.sequence(), item);
         lastSequence = item.sequence();
+        campaignCount = Math.max(campaignCount, item.campaign() + 1);
         return true;
     }
 
@@ -44,6 +46,11 @@ public final class Feed<T extends Feed.Item> {
 
     public long lastSequence() {
         return lastSequence;
+    }
+
+    /** One more than the highest campaign number that it has had. */
+    public int campaignCount() {
+        return campaignCount;
     }
 
     /** A live view, oldest first. */

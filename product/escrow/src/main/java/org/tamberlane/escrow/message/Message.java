@@ -182,6 +182,7 @@ public sealed interface Message {
      * @param coveredNanos for how far back the replica knows every hold; the broker must have older edits from the log
      * @param held the campaigns that they must not bid for
      * @param memberLists the shard's members: one list, or more just after a change
+     * @param heldFrom nor for any campaign of this number or higher; {@link Hold#EVERY_CAMPAIGN} holds none
      * @param route what becomes of messages for the leader of {@code term} that are sent to this replica
      */
     record PermitVote(
@@ -192,7 +193,8 @@ public sealed interface Message {
             List<Integer> held,
             List<List<String>> memberLists,
             long term,
-            Route route)
+            Route route,
+            int heldFrom)
             implements Message {
         /** The order is part of the format. */
         public enum Route {
@@ -208,6 +210,7 @@ public sealed interface Message {
      * @param sentNanos the sender's clock, which the answer repeats
      * @param urgent bidding for the campaign is to stop at once
      * @param settledAt how far a broker must have come to have the edit; null until that is committed
+     * @param andNewer it holds every campaign of a higher number too
      */
     record Hold(
             int shard,
@@ -215,9 +218,14 @@ public sealed interface Message {
             long sentNanos,
             int campaign,
             boolean urgent,
-            @Nullable FeedPosition settledAt) implements Message {
+            @Nullable FeedPosition settledAt,
+            boolean andNewer)
+            implements Message {
         /** For a bulk edit or the stop switch. */
         public static final int EVERY_CAMPAIGN = Integer.MAX_VALUE;
+
+        /** For a hold that only shows that a majority is in reach. */
+        public static final int NO_CAMPAIGN = EVERY_CAMPAIGN - 1;
     }
 
     /**

@@ -55,6 +55,7 @@ final class HoldBoard {
         forgetOld(nowNanos);
         long permitNanos = PERMIT_NANOS;
         List<Integer> held = new ArrayList<>();
+        int heldFrom = Hold.EVERY_CAMPAIGN;
         for (Entry entry : entryById.values()) {
             Hold hold = entry.hold;
             FeedPosition settledAt = hold.settledAt();
@@ -64,6 +65,7 @@ final class HoldBoard {
             long ageNanos = nowNanos - entry.firstNanos;
             if (hold.campaign() != Hold.EVERY_CAMPAIGN && (hold.urgent() || ageNanos >= PATIENCE_NANOS)) {
                 held.add(hold.campaign());
+                heldFrom = hold.andNewer() ? Math.min(heldFrom, hold.campaign()) : heldFrom;
             } else {
                 permitNanos = Math.min(permitNanos, Math.max(0, PERMIT_NANOS - ageNanos));
             }
@@ -77,7 +79,8 @@ final class HoldBoard {
                 held,
                 memberLists(view, nowNanos),
                 view.term(),
-                route);
+                route,
+                heldFrom);
     }
 
     /** Every list of members that this replica has had for as far back as the board goes. */

@@ -7,22 +7,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message.Hold;
 import org.tamberlane.escrow.message.Message.HoldNoted;
 
-/** A hold at the node that took the edit. Any thread may wait for its two futures; the rest is for the endpoint's. */
+/** A hold at the node that took the edit.  */
 public final class PendingHold {
     /** Two round trips to the furthest region. The rest of half a second is for a node whose code is cold to say no. */
     public static final long NOTE_NANOS = 340 * Terms.NANOS_PER_MILLI;
 
+    /** Silence is counted in ticks, so that a pause of this process is not taken for one of the others. */
+    private static final int SILENT_TICKS = 4;
+
     private final int shard;
     private final long id;
-    private final int campaign;
-    private final boolean urgent;
+    private final EditScope scope;
     private final long startNanos;
     private final Map<String, Long> notedNanosByReplica = new HashMap<>();
     /** The replicas that noted it in time, each with its {@link HoldNoted#sinceNanos}. */
@@ -33,37 +34,49 @@ public final class PendingHold {
      */
     private final Map<String, Long> keptNanosByReplica = new HashMap<>();
 
+    private final Map<String, Integer> heardTickByReplica = new HashMap<>();
     private final Set<String> knowItIsSettled = new HashSet<>();
     private final Set<List<String>> memberLists = new LinkedHashSet<>();
-    private final CompletableFuture<Void> noted = new CompletableFuture<>();
-    private final CompletableFuture<Void> acknowledgeable = new CompletableFuture<>();
-
+    private int ticks;
+    private boolean urgent;
+    private boolean noted;
+    private Runnable onProgress = () -> {};
+    private boolean acknowledgeable;
     private @Nullable FeedPosition settledAt;
     private long settledNanos;
 
-    PendingHold(int shard, long id, int campaign, boolean urgent, long nowNanos) {
+    PendingHold(int shard, long id, EditScope scope, boolean urgent, long nowNanos) {
         this.startNanos = nowNanos;
         this.shard = shard;
         this.id = id;
-        this.campaign = campaign;
+        this.scope = scope;
         this.urgent = urgent;
     }
 
-    /** Completes once a majority has the hold, and so bidding ends within a permit. Only then may the edit go to the log. */
-    public CompletableFuture<Void> noted() {
+    /** Whether a majority has the hold, and so bidding ends within a permit. Only then may the edit go to the log. */
+    public boolean isNoted() {
         return noted;
     }
 
-    /** Completes once the edit is committed, and a majority will keep the hold until no broker can be without it. */
-    public CompletableFuture<Void> acknowledgeable() {
+    /** Whether the edit is committed, and a majority will keep the hold until no broker can be without it. */
+    public boolean isAcknowledgeable() {
         return acknowledgeable;
     }
 
-    /** Whether the edit must be refused: no majority noted its hold in time, or none is known to have kept it. */
+    /** Whether the edit must be refused: no majority noted its hold in time, or none is known to keep it still. */
     public boolean lacksMajority(long nowNanos) {
-        return noted.isDone()
+        return noted
                 ? !isNotedShortlyBefore(keptNanosByReplica, nowNanos)
+                        || !Majorities.agree(memberLists, this::isAnswering)
                 : nowNanos - startNanos > NOTE_NANOS;
+    }
+
+    void onProgress(Runnable listener) {
+        onProgress = listener;
+    }
+
+    void tick() {
+        ticks++;
     }
 
     long id() {
@@ -71,7 +84,21 @@ public final class PendingHold {
     }
 
     Hold message(long nowNanos) {
-        return new Hold(shard, id, nowNanos, campaign, urgent, settledAt);
+        return new Hold(
+                shard,
+                id,
+                nowNanos,
+                scope.campaign(),
+                urgent,
+                settledAt,
+                scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN);
+    }
+
+    /** Says whether that is news. */
+    boolean makeUrgent() {
+        boolean changed = !urgent;
+        urgent = true;
+        return changed;
     }
 
     void settle(FeedPosition position, long nowNanos) {
@@ -88,6 +115,7 @@ public final class PendingHold {
         if (Objects.equals(sinceNanosByPromptReplica.get(replica), note.sinceNanos())) {
             keptNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
         }
+        heardTickByReplica.put(replica, ticks);
         memberLists.addAll(note.memberLists());
         if (note.settled()) {
             knowItIsSettled.add(replica);
@@ -101,12 +129,21 @@ public final class PendingHold {
     }
 
     private void count(long nowNanos) {
-        if (nowNanos - startNanos <= NOTE_NANOS && Majorities.agree(memberLists, notedNanosByReplica::containsKey)) {
-            noted.complete(null);
+        if (!noted
+                && nowNanos - startNanos <= NOTE_NANOS
+                && Majorities.agree(memberLists, notedNanosByReplica::containsKey)) {
+            noted = true;
+            onProgress.run();
         }
-        if (settledAt != null && isNotedShortlyBefore(notedNanosByReplica, settledNanos)) {
-            acknowledgeable.complete(null);
+        if (!acknowledgeable && settledAt != null && isNotedShortlyBefore(notedNanosByReplica, settledNanos)) {
+            acknowledgeable = true;
+            onProgress.run();
         }
+    }
+
+    private boolean isAnswering(String replica) {
+        Integer heardTick = heardTickByReplica.get(replica);
+        return heardTick != null && ticks - heardTick < SILENT_TICKS;
     }
 
     private boolean isNotedShortlyBefore(Map<String, Long> notes, long nanos) {

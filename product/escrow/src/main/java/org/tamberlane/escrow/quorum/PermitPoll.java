@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
@@ -99,10 +101,11 @@ public final class PermitPoll {
     }
 
     /** One replica's word is enough to stop a campaign, and the nearest one's comes soonest. */
-    public List<Integer> held() {
-
+    public List<Integer> held(int campaignCount) {
         return ballotByReplica.values().stream()
-                .flatMap(ballot -> ballot.vote.held().stream())
+                .flatMap(ballot -> Stream.concat(
+                        ballot.vote.held().stream(),
+                        IntStream.range(ballot.vote.heldFrom(), campaignCount).boxed()))
                 .distinct()
                 .toList();
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
@@ -77,6 +78,7 @@ public final class ReplicaEndpoint {
 
     public void tick(long nowNanos) {
         for (PendingHold pending : List.copyOf(pendingById.values())) {
+            pending.tick();
             spread(pending, nowNanos);
         }
     }
@@ -84,14 +86,28 @@ public final class ReplicaEndpoint {
     /**
      * Tells every replica of an edit, until it is settled or abandoned.
      *
-     * @param campaign its number, or {@link Hold#EVERY_CAMPAIGN}
      * @param urgent bidding for it is to stop at once, and not only within a permit
      */
-    public PendingHold hold(int campaign, boolean urgent, long nowNanos) {
-        var pending = new PendingHold(shard, nextHoldId++, campaign, urgent, nowNanos);
+    public PendingHold hold(EditScope scope, boolean urgent, long nowNanos) {
+        var pending = new PendingHold(shard, nextHoldId++, scope, urgent, nowNanos);
         pendingById.put(pending.id(), pending);
         spread(pending, nowNanos);
         return pending;
+    }
+
+    /** The edit has turned out to recall its campaign's money, so bidding for that may as well stop at once. */
+    void makeUrgent(PendingHold pending, long nowNanos) {
+        if (pending.makeUrgent()) {
+            spread(pending, nowNanos);
+        }
+    }
+
+    boolean isSelf(@Nullable String replica) {
+        return self.equals(replica);
+    }
+
+    ReplicaView view() {
+        return view.get();
     }
 
     /** The edit is committed, so the hold no longer concerns a broker that has come this far. */
@@ -102,7 +118,7 @@ public final class ReplicaEndpoint {
 
     /** The edit may yet commit, so a hold that a majority has is left to run out. Any other promises nothing. */
     public void abandon(PendingHold pending, long nowNanos) {
-        if (pending.noted().isDone()) {
+        if (pending.isNoted()) {
             pendingById.remove(pending.id());
         } else {
             settle(pending, FeedPosition.START, nowNanos);

@@ -42,7 +42,7 @@ public final class QuorumParts {
     static WireWriter write(WireWriter out, PermitVote vote) {
         out.number(vote.query()).number(vote.permitNanos()).number(vote.coveredNanos());
         writeMemberLists(out.list(vote.held(), (item, campaign) -> item.number(campaign)), vote.memberLists());
-        return out.number(vote.term()).choice(vote.route());
+        return out.number(vote.term()).choice(vote.route()).number(vote.heldFrom());
     }
 
     static PermitVote readVote(WireReader in, int shard) {
@@ -54,13 +54,13 @@ public final class QuorumParts {
                 in.list(WireReader::index),
                 readMemberLists(in),
                 in.amount(),
-                in.choice(ROUTES));
+                in.choice(ROUTES),
+                in.more() ? in.index() : Hold.EVERY_CAMPAIGN);
     }
 
     static WireWriter write(WireWriter out, Hold hold) {
         out.number(hold.id()).number(hold.sentNanos()).number(hold.campaign()).flag(hold.urgent());
-        FeedPosition settledAt = hold.settledAt();
-        return settledAt == null ? out.flag(false) : out.flag(true).record(settledAt, QuorumParts::writePosition);
+        return out.optional(hold.settledAt(), QuorumParts::writePosition).flag(hold.andNewer());
     }
 
     static Hold readHold(WireReader in, int shard) {
@@ -70,7 +70,8 @@ public final class QuorumParts {
                 in.number(),
                 in.index(),
                 in.flag(),
-                in.flag() ? in.record(QuorumParts::readPosition) : null);
+                in.optional(QuorumParts::readPosition),
+                in.more() && in.flag());
     }
 
     static WireWriter write(WireWriter out, HoldNoted note) {

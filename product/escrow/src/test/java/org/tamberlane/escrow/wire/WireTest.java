@@ -70,9 +70,10 @@ class WireTest {
                         List.of(5),
                         List.of(List.of("a", "b"), List.of("c")),
                         6,
-                        Message.PermitVote.Route.FORWARDS),
-                new Message.Hold(1, -2, -3, Message.Hold.EVERY_CAMPAIGN, false, null),
-                new Message.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6)),
+                        Message.PermitVote.Route.FORWARDS,
+                        7),
+                new Message.Hold(1, -2, -3, Message.Hold.EVERY_CAMPAIGN, false, null, false),
+                new Message.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true),
                 new Message.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4),
                 new Message.Forward(1, "broker", new Message.FetchDefinitions(1, 2)),
                 new Message.Return(1, "broker", new Message.Ended(1, 2)));

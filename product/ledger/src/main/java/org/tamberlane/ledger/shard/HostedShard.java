@@ -7,16 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
@@ -24,7 +19,7 @@ import org.tamberlane.books.leader.HoldPlan;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
-import org.tamberlane.escrow.message.FeedPosition;
+import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.link.PeerCall;
@@ -48,7 +43,6 @@ public final class HostedShard implements Shard {
     private final Peers peers;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
-    private final AtomicLong lastListingSubmitted = new AtomicLong();
 
     /** Readers queue here, so that an entry waits for the books behind one of them at most. */
     private final Lock readers = new ReentrantLock(true);
@@ -83,46 +77,36 @@ public final class HostedShard implements Shard {
 
     @Override
     public Result submit(Command command) {
-        requireStarted();
-        HoldPlan plan = books.withBooks(now -> HoldPlan.of(command, now.state()));
-        long startNanos = System.nanoTime();
-        Result result = endpoint.holding(plan, () -> {
-            Committed committed = patiently(() -> submitter.submitOnce(command, System.nanoTime() - startNanos));
-            lastListingSubmitted.accumulateAndGet(committed.position().listing(), Math::max);
-            return committed;
-        });
-        if (result instanceof Result.Refused(String reason)) {
-            throw new Problem(Problem.Status.CONFLICT, reason);
+        try (BlockingEdit edit = begin(HoldPlan.scopeOf(command, books.campaignNumbers()))) {
+            Result result = edit.submit(command);
+            edit.finish();
+            return result;
         }
-        return result;
     }
 
     @Override
-    public <T> T holding(String campaignId, Supplier<T> edit) {
-        requireStarted();
-        var outcome = new FutureTask<>(edit::get);
-        endpoint.holding(books.withBooks(now -> HoldPlan.whilePlanning(campaignId, now.state())), () -> {
-            outcome.run();
-            // Any other refusal leaves nothing in doubt, so it settles the hold.
-            if (outcome.state() == Future.State.FAILED && outcome.exceptionNow() instanceof UnavailableException e) {
-                throw e;
-            }
-            long listing =
-                    Math.max(lastListingSubmitted.get(), books.feedPosition().listing());
-            return new Committed(Result.DONE, new FeedPosition(listing, 0));
-        });
-        if (outcome.state() == Future.State.FAILED && outcome.exceptionNow() instanceof RuntimeException refusal) {
-            throw refusal;
-        }
-        return outcome.resultNow();
+    public HeldEdit hold(String campaignId) {
+        return begin(books.campaignNumbers().scopeOf(campaignId));
     }
 
-    /** Books that are far behind can't say which campaign to hold, and another node is quicker than waiting for them. */
-    private void requireStarted() {
-        if (log.status().stage() != Stage.OPEN || log.isReplaying() || !books.isInService()) {
-            throw new UnavailableException(
-                    "shard " + books.shard() + ": " + whyNotReady().orElse(NOT_IN_SERVICE));
+    @Override
+    public void requireMajority() {
+        try (BlockingEdit edit = begin(EditScope.NOTHING)) {
+            edit.await();
         }
+    }
+
+    @Override
+    public boolean hearsLeader() {
+        return endpoint.leaderInReach() != null;
+    }
+
+    /** Another node is quicker than one that is starting. Neither the check nor the hold waits for the books or the disk. */
+    private BlockingEdit begin(EditScope scope) {
+        if (log.stage() != Stage.OPEN || log.isReplaying() || !books.isInService()) {
+            throw new UnavailableException("shard " + books.shard() + ": " + NOT_IN_SERVICE);
+        }
+        return new BlockingEdit(scope, books, endpoint, submitter);
     }
 
     /** Passes a wall time to the leader, and waits for nothing: the leader may be one that will never answer. */

@@ -20,6 +20,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.consensus.ReplicatedState;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.wire.Format;
@@ -44,6 +45,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private final AtomicLong commandsNotApplied = new AtomicLong();
     private final WireWriter rows = new WireWriter();
     private Books books;
+    private volatile CampaignNumbers campaignNumbers;
     private volatile boolean awaitsRestore;
     private volatile boolean knowsDate;
     private volatile boolean isMigrated;
@@ -59,6 +61,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         this.winLog = winLog;
         this.history = history;
         this.books = new Books(history);
+        this.campaignNumbers = books.state().campaignNumbers();
         this.shards = shards;
     }
 
@@ -192,6 +195,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return knowsDate && isMigrated && !awaitsRestore;
     }
 
+    CampaignNumbers campaignNumbers() {
+        return campaignNumbers;
+    }
+
     /** As of the last entry applied here. */
     FeedPosition feedPosition() {
         return feedPosition;
@@ -240,6 +247,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lock.lock();
         try {
             books = replacement;
+            campaignNumbers = books.state().campaignNumbers();
             books.state().timeline().terms().requireFit(shards);
             knowsDate = books.reports().wallMillis() > 0;
             isMigrated = books.state().timeline().format() >= Format.RECORDS;

@@ -23,24 +23,16 @@ record Submitter(
         Peers peers,
         ShardEndpoint endpoint) {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration FIRST_TIMEOUT = Duration.ofMillis(600);
-    private static final int SMALL_BYTES = 32 << 10;
-
-    /**
-     * Tries once, through another follower if need be. After an exception the command may still commit, but the books
-     * apply it only once. So a small one is soon sent again, in case the leader has vanished, and later ever less soon.
-     */
-    Committed submitOnce(Command command, long waitedNanos) throws IOException, InterruptedException {
+    /** Tries once, through another follower if need be. After an exception the command may still commit. */
+    Committed submitOnce(Command command, byte[] entry) throws IOException, InterruptedException {
         String leaderName = endpoint.leaderInReach();
         if (self.equals(leaderName)) {
             return commitHere(command);
         }
-        byte[] bytes = books.encode(List.of(command));
-        Duration timeout = bytes.length <= SMALL_BYTES ? FIRST_TIMEOUT.plusNanos(waitedNanos / 2) : COMMIT_TIMEOUT;
         return Committed.decode(
                 leaderName != null
-                        ? peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), bytes, timeout)
-                        : peers.call(anyPeer(), PeerCall.Kind.PASS_ON, books.shard(), bytes, timeout));
+                        ? peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), entry, COMMIT_TIMEOUT)
+                        : peers.call(anyPeer(), PeerCall.Kind.PASS_ON, books.shard(), entry, COMMIT_TIMEOUT));
     }
 
     private String anyPeer() throws IOException {

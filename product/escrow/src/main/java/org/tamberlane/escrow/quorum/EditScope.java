@@ -1,0 +1,51 @@
+package org.tamberlane.escrow.quorum;
+
+import org.tamberlane.escrow.message.FeedPosition;
+import org.tamberlane.escrow.message.Message.Hold;
+
+/**
+ * What an admin's command could stop from bidding, which decides its hold. It is known before the command is read.
+ *
+ * @param campaign the number that its hold names
+ */
+public record EditScope(Kind kind, int campaign) {
+    public static final EditScope STOP_SWITCH = new EditScope(Kind.STOP_SWITCH, Hold.EVERY_CAMPAIGN);
+    public static final EditScope NOTHING = new EditScope(Kind.NOTHING, Hold.NO_CAMPAIGN);
+    public static final EditScope BULK = new EditScope(Kind.BULK, Hold.EVERY_CAMPAIGN);
+    public static final EditScope BULK_CREATION = new EditScope(Kind.BULK_CREATION, Hold.NO_CAMPAIGN);
+
+    public enum Kind {
+        CAMPAIGN,
+        /** A campaign that the node has not heard of. If it exists, it is newer than all that the node knows. */
+        UNKNOWN_CAMPAIGN,
+        STOP_SWITCH,
+        /** It forbids no bid, and its hold only shows that a majority is in reach. */
+        NOTHING,
+        /** It may be slow to commit, so it is held only from then on, or it would keep every campaign from its permit. */
+        BULK,
+        /** It is never held. */
+        BULK_CREATION
+    }
+
+    public static EditScope campaign(int number) {
+        return new EditScope(Kind.CAMPAIGN, number);
+    }
+
+    public static EditScope unknownCampaign(int knownCampaigns) {
+        return new EditScope(Kind.UNKNOWN_CAMPAIGN, knownCampaigns);
+    }
+
+    boolean isHeldOnArrival() {
+        return kind != Kind.BULK && kind != Kind.BULK_CREATION;
+    }
+
+    /** How far a broker must have come to have the command, given the books' position once it was applied. */
+    FeedPosition settledAt(FeedPosition committed) {
+        return switch (kind) {
+            // The stop switch has no listing. A newer stamp can only come from a later entry.
+            case STOP_SWITCH -> new FeedPosition(0, committed.stampMillis() + 1);
+            case CAMPAIGN, UNKNOWN_CAMPAIGN, BULK -> new FeedPosition(committed.listing(), 0);
+            case NOTHING, BULK_CREATION -> FeedPosition.START;
+        };
+    }
+}

@@ -1,0 +1,154 @@
+package org.tamberlane.escrow.quorum;
+
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.FeedPosition;
+
+/**
+ * An admin's edit at the replica that took it, from its arrival to its answer. The replica gets a majority to hold it,
+ * sends each of its commands to the leader until one copy is confirmed, and acknowledges it once a majority will keep the
+ * hold for as long as a broker could be without the edit. It runs on the endpoint's thread, and its caller does the sending.
+ */
+public final class PendingEdit {
+    public static final long COMMIT_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
+
+    private static final long SETTLE_NANOS = 5_000 * Terms.NANOS_PER_MILLI;
+    private static final long RETRY_NANOS = 50 * Terms.NANOS_PER_MILLI;
+
+    /** The books apply a command only once, so a small one is soon sent again, and later ever less soon. */
+    private static final long RESEND_NANOS = 600 * Terms.NANOS_PER_MILLI;
+
+    private static final int SMALL_BYTES = 32 << 10;
+
+    /** What the caller must do. */
+    public enum Step {
+        WAIT,
+        /** Send the proposed command to the leader, or to a replica that may reach it, and report what came of that. */
+        SEND,
+        /** All that was asked for is done: the hold is noted, the command committed, or the edit safe to acknowledge. */
+        PROCEED,
+        /** Refuse the edit, and {@link #close} it. */
+        NO_MAJORITY,
+        /** The same. */
+        NO_COMMIT
+    }
+
+    private enum Phase {
+        PLANNING,
+        COMMITTING,
+        SETTLING
+    }
+
+    private final ReplicaEndpoint endpoint;
+    private final EditScope scope;
+    private final Runnable onProgress;
+    private @Nullable PendingHold hold;
+    private Phase phase = Phase.PLANNING;
+    private long phaseNanos;
+    private @Nullable FeedPosition committedAt;
+    private boolean small;
+    private long sendNanos;
+    private @Nullable String sentTo;
+
+    /**
+     * Sends the hold at once, so that no queue or lock that the edit then waits for can delay it.
+     *
+     * @param onProgress is called when a replica's answer has changed the next step
+     */
+    public PendingEdit(ReplicaEndpoint endpoint, EditScope scope, Runnable onProgress, long nowNanos) {
+        this.endpoint = endpoint;
+        this.scope = scope;
+        this.onProgress = onProgress;
+        hold = scope.isHeldOnArrival() ? newHold(nowNanos) : null;
+    }
+
+    /**
+     * Starts on a command, once any earlier one has committed.
+     *
+     * @param recalls it seems to recall the campaign's money
+     */
+    public void propose(int bytes, boolean recalls, long nowNanos) {
+        phase = Phase.COMMITTING;
+        phaseNanos = nowNanos;
+        sendNanos = nowNanos;
+        small = bytes <= SMALL_BYTES;
+        if (recalls && hold != null) {
+            endpoint.makeUrgent(hold, nowNanos);
+        }
+    }
+
+    /** The latest copy of the command met an error. It may still commit. */
+    public void failed(long nowNanos) {
+        sendNanos = nowNanos + RETRY_NANOS;
+    }
+
+    /** Some copy of the proposed command was applied, and left the books at this position. */
+    public void committed(FeedPosition position) {
+        if (phase == Phase.COMMITTING) {
+            phase = Phase.PLANNING;
+            committedAt = position;
+        }
+    }
+
+    /** No more commands follow. A hold is left to run out if a command may yet commit, and otherwise settled. */
+    public void close(long nowNanos) {
+        if (phase == Phase.COMMITTING && hold != null) {
+            endpoint.abandon(hold, nowNanos);
+        } else if (phase == Phase.PLANNING) {
+            if (scope.equals(EditScope.BULK) && committedAt != null) {
+                hold = newHold(nowNanos);
+            }
+            if (hold != null) {
+                endpoint.settle(
+                        hold, committedAt == null ? FeedPosition.START : scope.settledAt(committedAt), nowNanos);
+            }
+        }
+        phase = Phase.SETTLING;
+        phaseNanos = nowNanos;
+    }
+
+    public Step next(long nowNanos) {
+        return switch (phase) {
+            case PLANNING -> committedAt != null ? Step.PROCEED : whenHeld(nowNanos);
+            case COMMITTING -> {
+                Step held = whenHeld(nowNanos);
+                yield held == Step.PROCEED ? commit(nowNanos) : held;
+            }
+            case SETTLING -> {
+                if (hold == null || hold.isAcknowledgeable()) {
+                    yield Step.PROCEED;
+                }
+                yield nowNanos - phaseNanos < SETTLE_NANOS ? Step.WAIT : Step.NO_MAJORITY;
+            }
+        };
+    }
+
+    private PendingHold newHold(long nowNanos) {
+        // A hold that is not urgent keeps all permits from growing, which one that forbids nothing has no need to.
+        PendingHold made = endpoint.hold(scope, scope.equals(EditScope.NOTHING), nowNanos);
+        made.onProgress(onProgress);
+        return made;
+    }
+
+    private Step whenHeld(long nowNanos) {
+        if (hold != null && hold.lacksMajority(nowNanos)) {
+            return Step.NO_MAJORITY;
+        }
+        return hold == null || hold.isNoted() ? Step.PROCEED : Step.WAIT;
+    }
+
+    private Step commit(long nowNanos) {
+        long waitedNanos = nowNanos - phaseNanos;
+        if (waitedNanos >= COMMIT_NANOS) {
+            return Step.NO_COMMIT;
+        }
+        String leader = endpoint.view().leader();
+        if (nowNanos - sendNanos < 0 && (leader == null || leader.equals(sentTo))) {
+            return Step.WAIT;
+        }
+        sentTo = leader;
+        boolean mayBeLost = !endpoint.isSelf(leader);
+        sendNanos = nowNanos + (small && mayBeLost ? RESEND_NANOS + waitedNanos / 2 : COMMIT_NANOS * 4 / 5);
+        return Step.SEND;
+    }
+}
