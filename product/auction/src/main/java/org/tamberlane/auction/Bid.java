@@ -72,14 +72,14 @@ public final class Bid<T> {
         return opportunity.request.multiplierMillionths(opportunity.imp, fit.durationSeconds);
     }
 
-    /** The least price that a notice can rightly state. Where the winner pays its own, that is never zero. */
+    /** The least price that a notice can rightly state. Only a second-price auction with no floor can clear at zero. */
     public long leastCpmNanoUsd() {
         int type =
                 fit.deal == null || fit.deal.auctionType == 0 ? opportunity.request.auctionType : fit.deal.auctionType;
         return switch (type) {
             case Deal.FIRST_PRICE -> Math.max(1, fit.floorCpmNanoUsd);
             case Deal.FIXED_PRICE -> 1; // The seller may discount an agreed price.
-            default -> 0;
+            default -> fit.floorCpmNanoUsd > 0 ? 1 : 0; // Sellers may clear under a soft floor.
         };
     }
 

@@ -114,8 +114,11 @@ public final class NoticeUrls {
         return switch (price) {
             case NoticePrice.Audit _ -> Reading.Nothing.NOT_BILLABLE;
             case NoticePrice.Cleared(long cpmNanoUsd)
-            when cpmNanoUsd >= token.leastCpmNanoUsd() ->
-                new Reading.Settle(new Notice(priced, bid, costNanoUsd(cpmNanoUsd, millionths), wallMillis));
+            when cpmNanoUsd >= token.leastCpmNanoUsd() -> {
+                // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
+                Notice.Kind kind = cpmNanoUsd == 0 ? Notice.Kind.WIN_WITHOUT_MULTIPLIER : priced;
+                yield new Reading.Settle(new Notice(kind, bid, costNanoUsd(cpmNanoUsd, millionths), wallMillis));
+            }
             case NoticePrice.Cleared _, NoticePrice.Unknown _ ->
                 new Reading.Settle(
                         new Notice(Notice.Kind.UNPRICED_WIN, bid, costAtBidNanoUsd(millionths, bid), wallMillis));

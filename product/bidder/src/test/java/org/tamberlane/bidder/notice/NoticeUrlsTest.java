@@ -20,7 +20,7 @@ class NoticeUrlsTest {
     @ParameterizedTest
     @CsvSource({
         "1.25, WIN, 1250000",
-        "0, WIN, 0",
+        "0, WIN_WITHOUT_MULTIPLIER, 0",
         "9, WIN, 9000000",
         "1.25&added=1, WIN, 1250000",
         "'', UNPRICED_WIN, 2500000",

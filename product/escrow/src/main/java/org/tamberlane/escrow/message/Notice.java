@@ -20,7 +20,7 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Cust
         /** A win whose price was empty, unexpanded or unreadable. Its cost is the amount reserved. */
         UNPRICED_WIN,
         FINAL_LOSS,
-        /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. */
+        /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. A believable price of zero counts as one too, as the real price may follow. */
         WIN_WITHOUT_MULTIPLIER;
 
         /** Whether a notice of this kind says more of a win's cost than one of the other, and so corrects it. */
