@@ -78,6 +78,30 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Shard {{ $labels.shard }} has written off over $1 as {{ $labels.reason }} in 15 minutes."
+      - alert: ExchangeBillsLate
+        expr: >
+          sum by (exchange) (increase(tamberlane_bidder_wins_total{timing="late"}[10m]))
+          / sum by (exchange) (increase(tamberlane_bidder_wins_total[10m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 5% of the wins from {{ $labels.exchange }} come after the win window."
+      - alert: ExchangeSendsNoWins
+        expr: >
+          sum by (exchange) (increase(tamberlane_bidder_bids_total[15m] offset 5m)) > 1000
+          unless sum by (exchange) (increase(tamberlane_bidder_wins_total[20m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.exchange }} gets bids and reports no wins, so no budget limits what it may bill."
+      - alert: ExchangeSendsNoPrices
+        expr: >
+          sum by (exchange) (increase(tamberlane_bidder_wins_total{price="missing"}[10m]))
+          / sum by (exchange) (increase(tamberlane_bidder_wins_total[10m])) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 5% of the wins from {{ $labels.exchange }} have no readable price, and are charged at the bid."
       - alert: WinsRefused
         expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved"}[10m])) > 0
         labels: {severity: ticket}

@@ -21,6 +21,10 @@ tests:
       - {series: 'tamberlane_bidder_no_bids_total{instance="b", reason="overload"}', values: 0x10 0+10x20}
       - {series: 'tamberlane_bidder_spool_bytes{instance="b"}', values: 0x10 99x20}
       - {series: 'tamberlane_bidder_notices_total{instance="b", kind="win", outcome="gone"}', values: 0x10 0+1x20}
+      - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="x"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="x", timing="in_window", price="stated"}', values: 0+90x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="x", timing="late", price="missing"}', values: 0x10 0+90x20}
+      - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="y"}', values: 0x10 0+900x20}
       - {series: 'tamberlane_ledger_closing_delay_seconds{instance="l", shard="0"}', values: 0x10 0+60x20}
       - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="0", reason="after_window"}', values: 5x20 5+1x10}
       - {series: 'tamberlane_ledger_commands_not_applied{instance="l", shard="0"}', values: 0x10 1x20}
@@ -31,4 +35,23 @@ tests:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: '{}', value: 17}]
+        exp_samples: [{labels: '{}', value: 20}]
+  # Each exchange's own trouble, and no other's. One bidder may take the wins of another's bids.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="sound"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="c", exchange="sound", timing="in_window", price="stated"}', values: 0+100x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="c", exchange="sound", timing="late", price="missing"}', values: 0+2x30}
+      - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="quiet"}', values: 0+5x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="quiet", timing="in_window", price="stated"}', values: 0x30}
+      - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="silent"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="silent", timing="in_window", price="stated"}', values: 7x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="slow", timing="late", price="stated"}', values: 0x6 0+50x24}
+      - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="vague", timing="in_window", price="missing"}', values: 0+50x30}
+    promql_expr_test:
+      - expr: count by (alertname, exchange) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ExchangeSendsNoWins", exchange="silent"}', value: 1}
+          - {labels: '{alertname="ExchangeBillsLate", exchange="slow"}', value: 1}
+          - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}

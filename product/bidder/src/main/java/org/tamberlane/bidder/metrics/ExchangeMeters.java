@@ -14,6 +14,8 @@ public final class ExchangeMeters {
     private final CounterDataPoint malformed;
     private final CounterDataPoint unauthorized;
     private final CounterDataPoint bids;
+    private final List<CounterDataPoint> winsInWindow;
+    private final List<CounterDataPoint> lateWins;
     private final List<CounterDataPoint> byNoBidReason;
     private final List<CounterDataPoint> byDecline;
     private final DistributionDataPoint latency;
@@ -24,6 +26,8 @@ public final class ExchangeMeters {
         malformed = all.requests.labelValues(exchange, "malformed");
         unauthorized = all.requests.labelValues(exchange, "unauthorized");
         bids = all.bids.labelValues(exchange);
+        winsInWindow = wins(all, exchange, "in_window");
+        lateWins = wins(all, exchange, "late");
         byNoBidReason = noBids(all, exchange, NoBidReason.values());
         byDecline = noBids(all, exchange, Decline.values());
         latency = all.latency;
@@ -33,6 +37,15 @@ public final class ExchangeMeters {
         return Stream.of(reasons)
                 .map(reason -> all.noBids.labelValues(exchange, Meters.label(reason)))
                 .toList();
+    }
+
+    private static List<CounterDataPoint> wins(Meters all, String exchange, String timing) {
+        return List.of(
+                all.wins.labelValues(exchange, timing, "stated"), all.wins.labelValues(exchange, timing, "missing"));
+    }
+
+    public void countWin(boolean late, boolean unpriced) {
+        (late ? lateWins : winsInWindow).get(unpriced ? 1 : 0).inc();
     }
 
     public void countBids(int count) {

@@ -21,6 +21,7 @@ public final class Meters {
     final Counter bids;
     final Counter noBids;
     final Histogram latency;
+    final Counter wins;
     private final Counter notices;
     private final PrometheusRegistry registry;
 
@@ -30,6 +31,12 @@ public final class Meters {
         bids = counter("bids_total", "Bids sent. A response can hold several.", "exchange");
         noBids = counter("no_bids_total", "Requests answered with no bid.", "exchange", "reason");
         notices = counter("notices_total", "Win and loss notices, by their answer.", "kind", "outcome");
+        wins = counter(
+                "wins_total",
+                "Win notices for our bids, with repeats, by whether they came in their window and had a readable price.",
+                "exchange",
+                "timing",
+                "price");
         latency = Histogram.builder()
                 .name(PREFIX + "request_seconds")
                 .help("From the earliest that a bid request can have reached the machine to its answer.")

@@ -15,6 +15,7 @@ import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.notice.NoticeUrls.Reading;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.http.RequestHandler;
@@ -124,6 +125,10 @@ public final class Router implements RequestHandler {
         }
         Reading reading = urls.read(target, System.currentTimeMillis());
         if (reading instanceof Reading.Settle(var notice) && notice.bid().shard() < committersByShard.size()) {
+            if (notice.kind() != Notice.Kind.FINAL_LOSS) {
+                metersFor(notice.bid().exchange())
+                        .countWin(bids.isPastWindow(notice.bid()), notice.kind() == Notice.Kind.UNPRICED_WIN);
+            }
             Consumer<Answer> later = responder.defer();
             committersByShard.get(notice.bid().shard()).submit(notice, outcome -> answer(target, outcome, later));
         } else if (reading instanceof Reading.Settle || reading == Reading.Nothing.TOO_NEW) {
