@@ -191,11 +191,12 @@ class DoctoredRecordsTest {
                             PRICE,
                             PRICE,
                             0));
-                    s.reportedSpend = spend -> new Spend("c", "2027-01-05", BUDGET, BUDGET, PRICE, 0, 0, spend.wins());
+                    s.reportedSpend =
+                            spend -> new Spend("c", "2027-01-05", BUDGET, BUDGET, PRICE, 0, 0, 0, spend.wins());
                 }),
                 story("spend differs from the log", WINS_CHARGED_ONCE, VIOLATED, s -> {
                     s.win(1);
-                    s.reportedSpend = _ -> new Spend("c", DAY.day(), BUDGET, BUDGET, PRICE + 1, 0, 0, 1);
+                    s.reportedSpend = _ -> new Spend("c", DAY.day(), BUDGET, BUDGET, PRICE + 1, 0, 0, 0, 1);
                 }),
                 story("late and saved", LATE_NOTICES_SAVED, HELD, s -> lateWin(s, 204, PRICE)),
                 story(
@@ -326,10 +327,19 @@ class DoctoredRecordsTest {
                     strand(s, 50, 50);
                     s.polls(50, 51, 0, 0, PRICE);
                 }),
+                story("a grant beside late write-offs", LIMIT_FOLLOWS_MONEY, HELD, s -> grantAfterWriteOffs(s, 0)),
+                story("a grant of written-off money", LIMIT_FOLLOWS_MONEY, VIOLATED, s -> grantAfterWriteOffs(s, 1)),
                 story("a limit that rises", LIMIT_FOLLOWS_MONEY, VIOLATED, s -> {
                     strand(s, 50, 50);
                     s.polls(50, 51, 0, 2 * PRICE, 2 * PRICE);
                 }));
+    }
+
+    private static void grantAfterWriteOffs(Story story, long excess) {
+        story.polledWriteOffs = BUDGET - PRICE + excess;
+        story.polls(1, 2, BUDGET, BUDGET, 0);
+        story.polls(2, 3, BUDGET, BUDGET, PRICE);
+        strand(story, 50, 60);
     }
 
     private static void times(int count, DoubleConsumer atSecond) {

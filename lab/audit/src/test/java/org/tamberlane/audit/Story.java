@@ -56,6 +56,7 @@ final class Story implements Ledger {
     final Path folder;
     long budget = BUDGET;
     String campaignFields = "";
+    long polledWriteOffs;
     UnaryOperator<Spend> reportedSpend = UnaryOperator.identity();
 
     private final Part part;
@@ -164,7 +165,9 @@ final class Story implements Ledger {
     void polls(int from, int to, long polledBudget, long limit, long held) {
         for (int at = from; at < to; at++) {
             witnessed.add(new Poll(
-                    nanos(at), nanos(at + 0.1), new Spend("c", DAY.day(), polledBudget, limit, 0, held, 0, 0)));
+                    nanos(at),
+                    nanos(at + 0.1),
+                    new Spend("c", DAY.day(), polledBudget, limit, 0, held, polledWriteOffs, polledWriteOffs, 0)));
         }
     }
 
@@ -191,7 +194,7 @@ final class Story implements Ledger {
         long writtenOff = winLog.stream().mapToLong(WinLine::writtenOff).sum();
         long wins = winLog.stream().filter(line -> !line.has("correction")).count();
         return List.of(reportedSpend.apply(
-                new Spend("c", DAY.day(), budget, Math.max(budget, charged), charged, 0, writtenOff, wins)));
+                new Spend("c", DAY.day(), budget, Math.max(budget, charged), charged, 0, writtenOff, 0, wins)));
     }
 
     @Override

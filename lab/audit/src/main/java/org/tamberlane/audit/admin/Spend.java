@@ -4,7 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 
 /** What the ledger says of one campaign's day, in nano-dollars. */
 public record Spend(
-        String campaign, String day, long budget, long limit, long charged, long held, long writtenOff, long wins) {
+        String campaign,
+        String day,
+        long budget,
+        long limit,
+        long charged,
+        long held,
+        long writtenOff,
+        long writtenOffAsLate,
+        long wins) {
     public static Spend from(JsonNode json) {
         return new Spend(
                 json.required("campaign").asText(),
@@ -14,6 +22,8 @@ public record Spend(
                 Dollars.nanoUsd(json.required("charged")),
                 Dollars.nanoUsd(json.required("held")),
                 Dollars.nanoUsd(json.required("written_off")),
+                Dollars.nanoUsd(json.required("written_off_after_loss"))
+                        + Dollars.nanoUsd(json.required("written_off_after_window")),
                 json.required("wins").asLong());
     }
 

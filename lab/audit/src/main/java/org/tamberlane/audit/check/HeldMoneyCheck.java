@@ -53,6 +53,7 @@ final class HeldMoneyCheck {
                 wrongLimits.add(
                         () -> "charged plus held rose above the budget from " + before.spend() + " to " + spend);
             }
+            checkGrants(before, spend, history);
         }
         for (BudgetHistory.Cut cut : history.acknowledgedCuts()) {
             time(
@@ -83,6 +84,19 @@ final class HeldMoneyCheck {
                         wrongLimits,
                         pollsAboveBudget > 0,
                         "%,d readings of a limit above its budget".formatted(pollsAboveBudget)));
+    }
+
+    /** Only a grant raises held money, and it must leave room for the late write-offs that were there before it. */
+    private void checkGrants(Poll before, Spend spend, BudgetHistory history) {
+        Spend earlier = before.spend();
+        long billed = Math.min(earlier.charged(), spend.charged())
+                + Math.min(earlier.writtenOffAsLate(), spend.writtenOffAsLate());
+        if (earlier.day().equals(spend.day())
+                && spend.held() > earlier.held()
+                && billed + spend.held() > Math.max(spend.budget(), history.budgetSince(before.asked()))) {
+            wrongLimits.add(
+                    () -> "money was granted that late write-offs had used up, from " + earlier + " to " + spend);
+        }
     }
 
     private void time(BudgetHistory.Setting cut, List<Poll> polls) {
