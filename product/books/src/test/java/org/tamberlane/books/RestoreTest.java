@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,39 @@ class RestoreTest {
 
         assertThat(story.win(lost, 1)).isEqualTo(Receipt.SAVED);
         assertThat(story.win(foreign, 1)).isEqualTo(Receipt.GONE);
+    }
+
+    @ParameterizedTest(name = "the books have heard the time: {0}")
+    @ValueSource(booleans = {true, false})
+    void aWinOfADayThatTheBackupNeverHadIsChargedToThatDay(boolean toldTime) throws IOException {
+        story.put(Story.campaign(10));
+        byte[] backup = backUp();
+        story.wall("2027-01-05T23:50:00Z");
+        story.pass(Duration.ofHours(35).plusMinutes(50).toMillis());
+        Bid bid = story.holder().want(1).bid();
+
+        restore(backup, Instant.parse("2027-01-06T00:10:00Z").toEpochMilli());
+        if (toldTime) {
+            story.wall("2027-01-06T00:10:01Z");
+            assertThat(story.spend("2027-01-05").isFinal()).isFalse();
+        }
+        assertThat(story.win(bid, 1)).isEqualTo(Receipt.SAVED);
+        story.wall("2027-01-06T00:10:02Z");
+        story.pass(3_700_000);
+
+        assertThat(story.spend("2027-01-05").totals().chargedNanoUsd()).isEqualTo(Story.DOLLAR);
+        assertThat(story.spend("2027-01-05").isFinal()).isTrue();
+        assertThat(story.charged()).isZero();
+    }
+
+    @Test
+    void noWinOpensADateFarPastTheRestore() throws IOException {
+        story.put(Story.campaign(10));
+        byte[] backup = backUp();
+        Story.Holder holder = story.holder().want(1);
+        restore(backup, NOON + 1_000);
+
+        assertThat(story.win(holder.bidOn(holder.listing.day() + 3), 1)).isEqualTo(Receipt.GONE);
     }
 
     /** As a token of the first format gives it back. */

@@ -13,11 +13,12 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.wire.Format;
 
 /** The settings that nodes must agree on, when the replicas' fleet files differ or change. */
 class SettingsTest {
-    private final Story story = new Story(10);
-    private final Story.Holder holder = story.holder().want(1);
+    private Story story = new Story(10);
+    private Story.Holder holder = story.holder().want(1);
 
     @Test
     void itTakesAMajorityOfTheReplicasToChangeTheWindow() throws IOException {
@@ -49,7 +50,9 @@ class SettingsTest {
     }
 
     @Test
-    void theTermsWarnOfPeriodsThatCloseTogetherBehindALongerWindow() {
+    void theTermsWarnOfPeriodsThatCloseTogetherBehindALongerWindowInFormat3() {
+        story = new Story(10, Format.RECORDS);
+        holder = story.holder().want(1);
         holder.bid();
         vote(10, 1, "a", "b", "c");
         story.pass(100_000, holder);

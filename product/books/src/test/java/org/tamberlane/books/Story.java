@@ -14,6 +14,7 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.ResultCodec;
 import org.tamberlane.books.command.WriteOutcome;
@@ -40,6 +41,7 @@ import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.wire.Format;
 
 /** Books with one-dollar bids, driven a command at a time. Amounts are in whole dollars. */
 final class Story {
@@ -54,6 +56,7 @@ final class Story {
     final List<WinRow> wins = new ArrayList<>();
     final HistoryLog history = new MemoryHistoryLog();
     Books books = new Books(history);
+    private int format = Format.NEWEST;
     private long nextBid;
 
     Story() {
@@ -63,6 +66,18 @@ final class Story {
     Story(long dailyDollars) {
         this();
         put(campaign(dailyDollars));
+    }
+
+    /** Books that stay at an older format until {@link #upgrade}. */
+    Story(long dailyDollars, int format) {
+        this.format = format;
+        wall("2027-01-04T12:00:00Z");
+        put(campaign(dailyDollars));
+    }
+
+    void upgrade() {
+        apply(new Command.Upgrade(Format.NEWEST));
+        format = Format.NEWEST;
     }
 
     static Campaign campaign(long dailyDollars) {
@@ -97,7 +112,8 @@ final class Story {
 
     /** Every command and result goes through its bytes. */
     Result apply(Command command) {
-        return ResultCodec.decode(ResultCodec.encode(books.apply(CommandCodec.encode(List.of(command)), wins::add)))
+        byte[] entry = CommandCodec.encode(new LogEntry(format, List.of(command)));
+        return ResultCodec.decode(ResultCodec.encode(books.apply(entry, wins::add)))
                 .getFirst();
     }
 

@@ -6,8 +6,13 @@ import static org.tamberlane.books.Story.campaign;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.leader.SteadyClock;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.Format;
 
 /** A majority of wrong clocks destroys nothing, and the date comes back with them. */
 class WrongClockTest {
@@ -101,5 +106,49 @@ class WrongClockTest {
                 .isEqualTo(1_035_000);
         assertThat(clock.read(1_036_000 + year, Duration.ofSeconds(36).toNanos()))
                 .isEqualTo(1_036_000 + year);
+    }
+
+    @Test
+    void aFalseDateJustBeforeMidnightWritesOffNoWinAndHoldsNothingForGood() {
+        var late = new Story(100);
+        List<Bid> bids = bidAfterAFalseDateBeforeMidnight(late);
+        bids.forEach(bid -> late.win(bid, 1));
+        late.pass(Story.UNTIL_CLOSED);
+
+        assertThat(late.spend("2027-01-04").totals()).isEqualTo(new Totals(90 * DOLLAR, 0, 0, 0, 90, 0));
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isZero();
+    }
+
+    @Test
+    void theUpgradeFreesWhatAFalseDateLeftHeld() {
+        var late = new Story(100, Format.RECORDS);
+        bidAfterAFalseDateBeforeMidnight(late);
+        late.pass(7_200_000);
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isEqualTo(10 * DOLLAR);
+
+        late.upgrade();
+
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isZero();
+        assertThat(late.spend("2027-01-04").isFinal()).isTrue();
+    }
+
+    /** Ten bids lose silently before the false date. Returns ninety that were sent 130 s ago, just before midnight. */
+    private static List<Bid> bidAfterAFalseDateBeforeMidnight(Story late) {
+        late.wall("2027-01-04T23:56:00Z");
+        Story.Holder first = late.holder().want(10);
+        Stream.generate(first::bid).limit(10).forEach(_ -> first.renew());
+        late.wall(NEXT_YEAR);
+        late.pass(3_000, first);
+        late.wall("2027-01-04T23:56:03Z");
+        late.pass(210_000, first);
+        late.wall("2027-01-04T23:59:33Z");
+        Story.Holder second = late.holder().want(90);
+        List<Bid> bids = Stream.generate(second::bid).limit(90).toList();
+        late.pass(20_000, second);
+        late.wall("2027-01-04T23:59:53Z");
+        late.pass(10_000, second);
+        late.wall("2027-01-05T00:00:03Z");
+        late.pass(100_000, second);
+        return bids;
     }
 }

@@ -18,6 +18,7 @@ final class CampaignModel {
         final Limit budget = new Limit();
         long chargedNanoUsd;
         long writtenOffNanoUsd;
+        long lateWriteOffsNanoUsd;
         long wins;
 
         /** The reserved amounts of the bids whose win the exchange could still bill in time. */
@@ -28,6 +29,8 @@ final class CampaignModel {
 
         /** Charged plus held, as the ledger last showed it. */
         long ledgerCommittedNanoUsd;
+
+        long ledgerHeldNanoUsd;
 
         /** What the entry being looked at has charged so far. */
         long newlyChargedNanoUsd;
@@ -56,6 +59,7 @@ final class CampaignModel {
     final NavigableMap<Long, DayModel> days = new TreeMap<>();
     Campaign campaign;
     long ledgerCommittedNanoUsd;
+    long ledgerHeldNanoUsd;
     private long today;
 
     CampaignModel(int shard, Campaign campaign) {

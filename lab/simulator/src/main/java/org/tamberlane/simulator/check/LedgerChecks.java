@@ -34,6 +34,10 @@ final class LedgerChecks {
                         campaign.id, booked.chargedNanoUsd(), day.chargedNanoUsd);
             }
             checkNoRise(campaign, day.ledgerCommittedNanoUsd, booked.committedNanoUsd(), day.budget);
+            if (booked.heldNanoUsd() > day.ledgerHeldNanoUsd) {
+                checkGrant(campaign, booked.committedNanoUsd() + day.lateWriteOffsNanoUsd, day.budget);
+            }
+            day.ledgerHeldNanoUsd = booked.heldNanoUsd();
             day.ledgerCommittedNanoUsd = booked.committedNanoUsd();
             day.newlyChargedNanoUsd = 0;
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
@@ -41,6 +45,14 @@ final class LedgerChecks {
         }
         checkNoRise(campaign, campaign.ledgerCommittedNanoUsd, book.lifetimeCommittedNanoUsd(), campaign.total);
         campaign.ledgerCommittedNanoUsd = book.lifetimeCommittedNanoUsd();
+        long held = book.lifetimeCommittedNanoUsd() - book.lifetimeChargedNanoUsd();
+        if (held > campaign.ledgerHeldNanoUsd) {
+            long writeOffs = campaign.days.values().stream()
+                    .mapToLong(day -> day.lateWriteOffsNanoUsd)
+                    .sum();
+            checkGrant(campaign, book.lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
+        }
+        campaign.ledgerHeldNanoUsd = held;
     }
 
     /** Once a midnight has been listed for long enough to reach every bidder, no later bid goes to the old day. */
@@ -76,6 +88,14 @@ final class LedgerChecks {
         if (held < day.atRiskNanoUsd) {
             throw new Violation(
                     "%s has bids of %d open, but the ledger holds %d", campaign.id, day.atRiskNanoUsd, held);
+        }
+    }
+
+    private static void checkGrant(CampaignModel campaign, long withWriteOffsNanoUsd, Limit limit) {
+        if (withWriteOffsNanoUsd > limit.nanoUsd()) {
+            throw new Violation(
+                    "a grant took %s's charged and held money and late write-offs to %d, over a budget of %d",
+                    campaign.id, withWriteOffsNanoUsd, limit.nanoUsd());
         }
     }
 

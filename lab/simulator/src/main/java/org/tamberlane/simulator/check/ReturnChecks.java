@@ -1,6 +1,5 @@
 package org.tamberlane.simulator.check;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -8,13 +7,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.BrokerLease;
-import org.tamberlane.books.state.Timeline;
 import org.tamberlane.simulator.check.Tally.Figure;
 
-/** Checks that a silent broker's money comes back when promised, but for what a backlog's own wins could claim. */
+/** Checks that a silent broker's money comes back after the window that it was leased under, but for what a backlog's own wins could claim. */
 public final class ReturnChecks {
     public static final long LEASE_MILLIS = 10_000;
 
@@ -29,8 +26,7 @@ public final class ReturnChecks {
     private final TakenWins taken;
     private final Tally tally;
     private final Set<LeaseId> expired = new HashSet<>();
-    private final Map<Integer, Map<String, Long>> windowsInFilesByShard = new HashMap<>();
-    private long longestWindowMillis;
+    private final Map<Integer, WindowHistory> windowsByShard = new HashMap<>();
 
     ReturnChecks(TakenWins taken, Tally tally) {
         this.taken = taken;
@@ -39,30 +35,25 @@ public final class ReturnChecks {
 
     /** The longest that has been in force. */
     long longestWindowMillis() {
-        return longestWindowMillis;
+        return windowsByShard.values().stream()
+                .mapToLong(WindowHistory::longestMillis)
+                .max()
+                .orElse(0);
     }
 
-    /** A window is in force once most replicas' files have it, if only for part of one entry. */
-    void reported(int shard, Command.WallTime report) {
-        BooksSettings settings = report.settings();
-        if (settings != null) {
-            Map<String, Long> windows = windowsInFilesByShard.computeIfAbsent(shard, _ -> new HashMap<>());
-            windows.put(report.replica(), settings.winWindowMillis());
-            if (Collections.frequency(windows.values(), settings.winWindowMillis())
-                    > report.members().size() / 2) {
-                longestWindowMillis = Math.max(longestWindowMillis, settings.winWindowMillis());
-            }
-        }
+    void reported(int shard, Command.WallTime report, long ledgerMillis) {
+        windows(shard).reported(report, ledgerMillis);
     }
 
     void check(int shard, Books books) {
-        Timeline timeline = books.state().timeline();
+        long ledgerMillis = books.state().timeline().ledgerMillis();
+        windows(shard).observe(books.state().leases(), ledgerMillis);
         for (BrokerLease lease : books.state().leases()) {
-            long expiredForMillis = timeline.ledgerMillis() - lease.renewedMillis() - LEASE_MILLIS;
+            long expiredForMillis = ledgerMillis - lease.renewedMillis() - LEASE_MILLIS;
             if (expiredForMillis >= 0 && !lease.accounts().isEmpty()) {
                 tally.add(Figure.EXPIRED_LEASES, expired.add(new LeaseId(shard, lease.id())) ? 1 : 0);
-                if (expiredForMillis - longestWindowMillis > RETURN_MILLIS) {
-                    checkClaimable(lease, expiredForMillis, timeline.ledgerMillis());
+                if (expiredForMillis > RETURN_MILLIS) {
+                    checkHeld(lease, windows(shard), expiredForMillis, ledgerMillis);
                 }
             }
         }
@@ -72,18 +63,28 @@ public final class ReturnChecks {
         return MOST_CLAIMS_OF_A_WIN * taken.claimableNanoUsd(campaign, brokerLeases, ledgerMillis);
     }
 
-    private void checkClaimable(BrokerLease lease, long expiredForMillis, long ledgerMillis) {
-        Map<String, Long> heldByCampaign = new TreeMap<>();
-        lease.accounts()
-                .forEach(
-                        account -> heldByCampaign.merge(account.book().terms().id(), account.heldNanoUsd(), Long::sum));
-        heldByCampaign.forEach((campaign, held) -> {
+    static Map<String, Long> heldByCampaign(BrokerLease lease) {
+        Map<String, Long> held = new TreeMap<>();
+        lease.accounts().forEach(account -> held.merge(account.book().terms().id(), account.heldNanoUsd(), Long::sum));
+        return held;
+    }
+
+    private void checkHeld(BrokerLease lease, WindowHistory windows, long expiredForMillis, long ledgerMillis) {
+        heldByCampaign(lease).forEach((campaign, held) -> {
+            long waiting = windows.waitingNanoUsd(lease, campaign, ledgerMillis - LEASE_MILLIS - RETURN_MILLIS);
+            if (held > 0 && held <= waiting) {
+                return;
+            }
             long claimable = claimableNanoUsd(campaign, id -> id == lease.id(), ledgerMillis);
-            if (held == 0 || held > claimable) {
+            if (held == 0 || held - waiting > claimable) {
                 throw new Violation(
-                        "lease %d still holds %d of %s %d ms after it expired, and waiting wins could claim %d",
-                        lease.id(), held, campaign, expiredForMillis, claimable);
+                        "lease %d still holds %d of %s %d ms after it expired; %d waits for its window, and waiting wins could claim %d",
+                        lease.id(), held, campaign, expiredForMillis, waiting, claimable);
             }
         });
+    }
+
+    private WindowHistory windows(int shard) {
+        return windowsByShard.computeIfAbsent(shard, _ -> new WindowHistory());
     }
 }

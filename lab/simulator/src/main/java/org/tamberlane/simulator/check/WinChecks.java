@@ -3,6 +3,7 @@ package org.tamberlane.simulator.check;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.escrow.message.Notice;
@@ -161,7 +162,12 @@ final class WinChecks {
         sent.recorded = row.recorded();
         sent.campaign.charge(day, row.chargedNanoUsd());
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();
+        day.lateWriteOffsNanoUsd += uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
         day.wins += row.isCorrection() ? 0 : 1;
+    }
+
+    private static long uncoveredNanoUsd(@Nullable RecordedWin win) {
+        return win == null ? 0 : win.costNanoUsd() - win.aboveBidNanoUsd() - win.chargedNanoUsd();
     }
 
     private boolean isSurelyBeforeHorizon(SentBid sent) {

@@ -8,7 +8,8 @@ public enum Scenario {
     GAPS(80, GapScript::new),
     RESTORES(38, RestoreScript::new),
     MALFORMED(30, MalformedScript::new),
-    WRONG_DATE(20, WrongDateScript::new),
+    WRONG_DATE(14, WrongDateScript::new),
+    ODD_MIDNIGHT(6, OddMidnightScript::new),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new);
 

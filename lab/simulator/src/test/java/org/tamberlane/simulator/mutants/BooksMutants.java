@@ -2,12 +2,15 @@ package org.tamberlane.simulator.mutants;
 
 import java.util.List;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
+import org.tamberlane.simulator.scenario.Fault;
 import org.tamberlane.simulator.scenario.Scenario;
 
-/** The rules of midnight, of edits, and of how much the books keep. */
+/** The rules of midnight, of windows, of write-offs, of edits, and of how much the books keep. */
 final class BooksMutants {
     private static final String COMMAND_CHECK = "books/state/CommandCheck";
     private static final String SHARD_STATE = "books/state/ShardState";
+    private static final String BOOK = "books/state/CampaignBook";
+    private static final String TIMELINE = "books/state/Timeline";
     private static final String DAYS = "books/state/Days";
 
     private BooksMutants() {}
@@ -20,6 +23,31 @@ final class BooksMutants {
                 new Mutant(
                         "the ledger opens tomorrow ahead of midnight",
                         new Edit("books/state/Calendar", "LEAST_LEAD_MILLIS = 10_000", "LEAST_LEAD_MILLIS = 0")),
+                new Mutant(
+                                "a day shares its money with one later day at a time",
+                                new Edit(BOOK, "if (sharing ||", "if ("))
+                        .in(Scenario.ODD_MIDNIGHT),
+                new Mutant(
+                                "a win opens a day that the backup never had",
+                                new Edit("books/state/Outcomes", "timeline.epochs.mayHaveMissedDayOf(bid)", "false"))
+                        .in(Scenario.ODD_MIDNIGHT),
+                new Mutant(
+                        "late write-offs count against their day", new Edit(BOOK, "- lateWriteOffsNanoUsd(day)", "")),
+                new Mutant(
+                        "late write-offs count against a total budget",
+                        new Edit(BOOK, "- lifetimeLateWriteOffsNanoUsd()", "")),
+                new Mutant(
+                                "no money waits for a longer window than it was leased for",
+                                new Edit(TIMELINE, "return !pastWindows.isEmpty() &&", "return false &&"))
+                        .under(Fault.CHANGE_WINDOW, Fault.CRASH),
+                new Mutant(
+                                "money waits for a longer window though it is reported under a shorter",
+                                new Edit(SHARD_STATE, "periods.holdUntilClosing(account, outlasting)", "{}"))
+                        .under(Fault.CHANGE_WINDOW, Fault.CRASH),
+                new Mutant(
+                                "bidders hear of the periods that will close ahead",
+                                new Edit(TIMELINE, "openUntilMillis(period) < thenMillis", "false"))
+                        .under(Fault.CHANGE_WINDOW, Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                         "an edit counts once",
                         new Edit(SHARD_STATE, "recentEdits.once(edit.key(),", "recentEdits.once(Command.NO_KEY,")),

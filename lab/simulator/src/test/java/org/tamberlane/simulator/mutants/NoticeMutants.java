@@ -38,13 +38,15 @@ final class NoticeMutants {
                                         "commit.apply(oldest.get().wins()).thenRun(",
                                         "commit.apply(oldest.get().wins()); CompletableFuture.completedFuture(null).thenRun("))
                         .under(Fault.CUT_LEDGER, Fault.CRASH),
-                new Mutant("a claim keeps money from lapsing", new Edit(PERIODS, "claimed.applyAsLong(account)", "0"))
+                new Mutant(
+                                "a claim keeps money from lapsing",
+                                new Edit(PERIODS, "claimants.claimedNanoUsd(account)", "0"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a claim keeps no money but its own wins'",
                                 new Edit(
                                         PERIODS,
-                                        "claimed.applyAsLong(account)",
+                                        "claimants.claimedNanoUsd(account)",
                                         "claimants.any() ? Long.MAX_VALUE : 0"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.STARVE),
                 new Mutant(
@@ -86,7 +88,7 @@ final class NoticeMutants {
                         new Edit(OUTCOMES, "unpriced.remove(bid)", "unpriced.contains(bid)")),
                 new Mutant(
                         "free money pays for a late win",
-                        new Edit("books/state/Charges", "price <= book.freeNanoUsd(day) ? price : 0", "0")),
+                        new Edit("books/state/Charges", "price <= book.uncommittedNanoUsd(day) ? price : 0", "0")),
                 new Mutant(
                                 "bids keep their window when it is shortened",
                                 new Edit(

@@ -115,7 +115,7 @@ public final class CampaignHistory {
         return Chain.readRecord(log, address, CampaignChange::read);
     }
 
-    /** Adds a day, and the empty ones between it and the next that the campaign had. */
+    /** Adds a day, and the empty ones between it and the next that the campaign had, which are final with it. */
     private static void add(
             DaySpend day, LocalDate next, LocalDate first, LocalDate last, NavigableMap<LocalDate, DaySpend> found) {
         found.put(day.day(), day);
@@ -124,7 +124,13 @@ public final class CampaignHistory {
             found.putIfAbsent(
                     date,
                     new DaySpend(
-                            day.campaign(), day.advertiser(), date, day.budgetNanoUsd(), 0, new TreeMap<>(), true));
+                            day.campaign(),
+                            day.advertiser(),
+                            date,
+                            day.budgetNanoUsd(),
+                            0,
+                            new TreeMap<>(),
+                            day.isFinal()));
         }
     }
 }

@@ -149,6 +149,7 @@ public final class Reports {
                 awaiting,
                 leasedByRegion,
                 book.freeNanoUsd(today),
+                book.isSpentByWriteOffs(),
                 wins,
                 book.exactLifetimeChargedNanoUsd(),
                 book.refusedNotices());

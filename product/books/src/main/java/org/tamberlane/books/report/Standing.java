@@ -12,6 +12,7 @@ import java.util.SortedMap;
  * @param awaitingNanoUsd reported as bid, and neither resolved by a notice nor lapsed
  * @param leasedNanoUsdByRegion granted to brokers, and not yet reported as bid
  * @param freeNanoUsd what the daily and total budgets still allow to be granted
+ * @param spentByWriteOffs whether late write-offs leave a budget too little for a bid, whatever held money returns
  * @param refusedNotices win notices that came past the horizon, over all days
  */
 public record Standing(
@@ -25,6 +26,7 @@ public record Standing(
         long awaitingNanoUsd,
         SortedMap<String, Long> leasedNanoUsdByRegion,
         long freeNanoUsd,
+        boolean spentByWriteOffs,
         long wins,
         BigInteger lifetimeChargedNanoUsd,
         long refusedNotices) {}

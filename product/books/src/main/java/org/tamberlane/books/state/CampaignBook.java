@@ -49,6 +49,9 @@ public final class CampaignBook extends Page {
     private long lifetimeHeldNanoUsd;
     private long lifetimeCarries;
 
+    /** Of the days that have moved to the history since write-offs began to count. */
+    private long finalLateWriteOffsNanoUsd;
+
     CampaignBook(
             Timeline timeline,
             Zones zones,
@@ -137,8 +140,39 @@ public final class CampaignBook extends Page {
         return refusedNotices;
     }
 
-    /** What a day's budget and the total budget both leave. */
+    /** What was written off because a win came after its window or after a final loss, where that counts against budgets. */
+    public long lateWriteOffsNanoUsd(Day day) {
+        return timeline.format() >= Format.LATE_WRITE_OFFS ? day.lateWriteOffsNanoUsd : 0;
+    }
+
+    public long lifetimeLateWriteOffsNanoUsd() {
+        long sum = finalLateWriteOffsNanoUsd;
+        for (Day day : days.all()) {
+            sum = plusLateWriteOffs(sum, day);
+        }
+        return sum;
+    }
+
+    /** Whether late write-offs leave a budget too little for a bid, even if all held money returns. */
+    public boolean isSpentByWriteOffs() {
+        long ofDay = today().budgetNanoUsd - today().chargedNanoUsd - lateWriteOffsNanoUsd(today());
+        long ofTotal = terms.totalNanoUsd() - lifetimeChargedNanoUsd - lifetimeLateWriteOffsNanoUsd();
+        return lifetimeLateWriteOffsNanoUsd() > 0 && Math.min(ofDay, ofTotal) < terms.bidNanoUsd();
+    }
+
+    private long plusLateWriteOffs(long nanoUsd, Day day) {
+        return Math.min(nanoUsd + lateWriteOffsNanoUsd(day), Day.MOST_WRITE_OFFS_NANO_USD);
+    }
+
+    /** What a day's budget and the total budget both leave for grants. Late write-offs count, as the exchange bills them. */
     public long freeNanoUsd(Day day) {
+        long ofDay = day.budgetNanoUsd - day.committedNanoUsd() - lateWriteOffsNanoUsd(day);
+        long ofTotal = terms.totalNanoUsd() - lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
+        return Math.max(0, Math.min(ofDay, ofTotal));
+    }
+
+    /** What both budgets leave beside charged and held money. A late win may be charged from it. */
+    long uncommittedNanoUsd(Day day) {
         return Math.max(
                 0,
                 Math.min(
@@ -189,7 +223,9 @@ public final class CampaignBook extends Page {
                 .filter(account -> account.generation == listing.generation())
                 .toList();
         long held = current.stream().mapToLong(LedgerAccount::heldNanoUsd).sum();
-        if (held > next.budgetNanoUsd || !days.openTomorrow(next)) {
+        // After a false date, or a move across the date line, today may be sharing with another day still.
+        boolean sharing = days.isShared(today()) && timeline.format() >= Format.DAYS_SHARE_ONCE;
+        if (sharing || held > next.budgetNanoUsd || !days.openTomorrow(next)) {
             return false;
         }
         current.forEach(account -> account.moveTo(next));
@@ -214,6 +250,21 @@ public final class CampaignBook extends Page {
         }
     }
 
+    /** A day that began to share twice lost count of the first share, which then stayed held. */
+    void releaseLostShares() {
+        for (Day day : days.all()) {
+            long held = day.sharedNanoUsd
+                    + accounts.stream()
+                            .filter(account -> account.day().equals(day))
+                            .mapToLong(LedgerAccount::heldNanoUsd)
+                            .sum();
+            if (held < day.heldNanoUsd) {
+                beforeChange();
+                day.heldNanoUsd = held;
+            }
+        }
+    }
+
     private boolean takesBids(Day earlier) {
         return timeline.ledgerMillis() <= earlier.sharedUntilStampMillis;
     }
@@ -228,7 +279,7 @@ public final class CampaignBook extends Page {
     }
 
     private void check(Day day, long chargedNanoUsd, long heldNanoUsd) {
-        if (chargedNanoUsd + heldNanoUsd > freeNanoUsd(day)
+        if (chargedNanoUsd + heldNanoUsd > uncommittedNanoUsd(day)
                 || day.chargedNanoUsd + chargedNanoUsd < 0
                 || day.heldNanoUsd + heldNanoUsd < 0) {
             throw new IllegalStateException(
@@ -239,7 +290,7 @@ public final class CampaignBook extends Page {
                                     chargedNanoUsd,
                                     heldNanoUsd,
                                     day.heldNanoUsd,
-                                    freeNanoUsd(day)));
+                                    uncommittedNanoUsd(day)));
         }
     }
 
@@ -250,6 +301,7 @@ public final class CampaignBook extends Page {
             lifetimeCarries++;
         }
         days.removeFinal(timeline.oldestStampMillis(), this::hasAccountOf, (day, next) -> {
+            finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, day);
             long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
             records.add(
                     history,
@@ -269,6 +321,9 @@ public final class CampaignBook extends Page {
         out.record(days, (item, all) -> all.writeOrder(item))
                 .number(listedWallMillis)
                 .number(lifetimeCarries);
+        if (finalLateWriteOffsNanoUsd > 0) {
+            out.number(finalLateWriteOffsNanoUsd);
+        }
     }
 
     static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Leases leases) {
@@ -289,6 +344,7 @@ public final class CampaignBook extends Page {
             book.listedWallMillis = in.amount();
             book.lifetimeCarries = in.amount();
         }
+        book.finalLateWriteOffsNanoUsd = in.more() ? in.amount() : 0;
         return book;
     }
 

@@ -46,7 +46,7 @@ final class Charges {
             resolve(account, notice.bid(), price);
             return RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
         }
-        long covered = price <= book.freeNanoUsd(day) ? price : 0;
+        long covered = price <= book.uncommittedNanoUsd(day) ? price : 0;
         book.move(day, covered, 0);
         return RecordedWin.of(notice, day.epochDay(), covered, afterLoss ? Timing.AFTER_LOSS : Timing.AFTER_WINDOW);
     }
@@ -64,7 +64,7 @@ final class Charges {
         long charged = 0;
         if (before.chargedNanoUsd() == before.priceNanoUsd()) {
             // What the budget no longer has room for counts as above the bid.
-            price = Math.min(price, before.chargedNanoUsd() + book.freeNanoUsd(day));
+            price = Math.min(price, before.chargedNanoUsd() + book.uncommittedNanoUsd(day));
             charged = price;
             book.move(day, charged - before.chargedNanoUsd(), 0);
         } else if (before.isWrittenOffAsLate() && !afterLoss && claimants.cover(notice)) {

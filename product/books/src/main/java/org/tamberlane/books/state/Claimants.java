@@ -37,7 +37,7 @@ final class Claimants {
         /** Its claims have stood without a break since this period was the first open one. */
         final long sincePeriod;
 
-        /** For each closing, by the first period that it left open, the stamp of the claims that stood then. */
+        /** For each closing, by the period that follows those it closed, the stamp of the claims that stood then. */
         final NavigableMap<Long, Long> stampByClosing = new TreeMap<>();
 
         Claims claims;
@@ -75,7 +75,10 @@ final class Claimants {
         } else if (known != null) {
             known.claims = claims;
         } else if (byTaker.size() < MOST_CLAIMANTS) {
-            byTaker.put(claims.taker(), new Claimant(timeline.firstOpenPeriod(), claims));
+            var claimant = new Claimant(timeline.firstOpenPeriod(), claims);
+            // What has closed ahead did so without these claims, and no win is taken under a stamp below zero.
+            timeline.closedPeriods().endsOfRunsAhead().forEach(end -> claimant.stampByClosing.put(end, 0L));
+            byTaker.put(claims.taker(), claimant);
         }
     }
 
@@ -89,15 +92,15 @@ final class Claimants {
         }
     }
 
-    /** Notes that periods are closing under the present claims, and returns how much those keep in an account. */
-    ToLongFunction<LedgerAccount> atClosing() {
+    /** Notes that a run of periods, which ends before this one, is closing under the present claims. */
+    void noteClosing(long endPeriod) {
         for (Claimant claimant : byTaker.values()) {
-            claimant.stampByClosing.put(timeline.firstOpenPeriod(), claimant.claims.stampMillis());
+            claimant.stampByClosing.put(endPeriod, claimant.claims.stampMillis());
             if (claimant.stampByClosing.size() > MOST_CLOSINGS) {
-                claimant.stampByClosing.pollFirstEntry();
+                long stampMillis = claimant.stampByClosing.pollFirstEntry().getValue();
+                claimant.stampByClosing.merge(claimant.stampByClosing.firstKey(), stampMillis, Math::max);
             }
         }
-        return this::claimedNanoUsd;
     }
 
     /** How much of an account's money the standing claims ask for. */

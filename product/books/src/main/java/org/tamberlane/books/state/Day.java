@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.Set;
 import java.util.SortedMap;
@@ -18,6 +19,9 @@ import org.tamberlane.escrow.wire.WireWriter;
 public final class Day {
     static final long RUNNING = Long.MAX_VALUE;
 
+    /** Twice the largest budget, so that the sum of two does not overflow. */
+    static final long MOST_WRITE_OFFS_NANO_USD = 2_000_000_000_000_000_000L;
+
     private final int epochDay;
     private final long startMillis;
     private final SortedMap<String, Totals> totalsByExchange = new TreeMap<>();
@@ -30,6 +34,9 @@ public final class Day {
     long lapsedNanoUsd;
     long replannedMillis;
     long chargedWhenReplannedNanoUsd;
+
+    /** What its totals show as written off for lateness, up to {@link #MOST_WRITE_OFFS_NANO_USD}. */
+    long lateWriteOffsNanoUsd;
 
     /** The newest stamp that a bid of this day can carry. */
     long lastStampMillis = RUNNING;
@@ -147,6 +154,17 @@ public final class Day {
 
     void count(String exchange, WinRow win) {
         totalsByExchange.merge(exchange, win.totals(), Totals::plus);
+        if (win.timing() != WinRow.Timing.IN_WINDOW) {
+            sumLateWriteOffs();
+        }
+    }
+
+    private void sumLateWriteOffs() {
+        Totals all = totalsByExchange.values().stream().reduce(Totals.NONE, Totals::plus);
+        lateWriteOffsNanoUsd = all.afterLossNanoUsd()
+                .add(all.afterWindowNanoUsd())
+                .min(BigInteger.valueOf(MOST_WRITE_OFFS_NANO_USD))
+                .longValueExact();
     }
 
     void replan(long wallMillis) {
@@ -177,6 +195,7 @@ public final class Day {
         day.chargedWhenReplannedNanoUsd = in.amount();
         day.lastStampMillis = in.amount();
         day.totalsByExchange.putAll(Totals.readByExchange(in));
+        day.sumLateWriteOffs();
         if (in.more()) {
             day.awaited = in.flag();
             day.sharedNanoUsd = in.amount();

@@ -66,7 +66,7 @@ final class Days {
         }
     }
 
-    /** Opens the day that follows today, to share its money, unless it has been open before or today still shares. */
+    /** Opens the day that follows today, to share its money, unless it has been open before or today has a share to let go. */
     boolean openTomorrow(Day next) {
         if (next.epochDay() <= today.epochDay() || get(next.epochDay()) != null || today.earlier != null) {
             return false;
@@ -75,6 +75,25 @@ final class Days {
         next.earlier = today;
         today.sharedUntilStampMillis = Day.RUNNING;
         return true;
+    }
+
+    /**
+     * Adds a date that other books had and these skipped or have yet to reach. It stays open for as long as the day
+     * before it, so it is not added once that is past the horizon.
+     */
+    @Nullable
+    Day openMissed(int epochDay, Zone zone, Timeline timeline) {
+        Day before = null;
+        for (Day day : byDate) {
+            before = day.epochDay() < epochDay ? day : before;
+        }
+        if (before == null || before.lastStampMillis < timeline.oldestStampMillis()) {
+            return null;
+        }
+        Day missed = add(Day.on(epochDay, zone, before.budgetNanoUsd));
+        missed.lastStampMillis = Math.min(before.lastStampMillis, timeline.stampMillis());
+        missed.awaited = epochDay > today.epochDay();
+        return missed;
     }
 
     /** Gives up tomorrow for now. All money must be recalled with it. */
@@ -150,7 +169,8 @@ final class Days {
         newestRemoved = Math.max(0, byDate.getFirst().epochDay() - 1);
     }
 
-    private boolean isShared(Day day) {
+    /** Whether a later day's accounts still hold money for this one. */
+    boolean isShared(Day day) {
         return byDate.stream().anyMatch(later -> Objects.equals(later.earlier, day));
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.WireReader;
@@ -61,6 +62,11 @@ final class Epochs {
             tag = next.tag();
         }
         return bid.epoch() == tag;
+    }
+
+    /** Whether the bid came before the last restore, on a date that some time zone could have opened by then. */
+    boolean mayHaveMissedDayOf(Bid bid) {
+        return !restores.isEmpty() && bid.epoch() != tag() && bid.day() <= TimeUnit.MILLISECONDS.toDays(tag()) + 2;
     }
 
     /** Oldest first. */

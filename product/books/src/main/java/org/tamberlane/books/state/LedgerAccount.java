@@ -123,20 +123,42 @@ public final class LedgerAccount extends Account {
         day = next;
     }
 
+    /**
+     * A period with a longer window than the next has ended. Its bids may yet be reported under later stamps, so all
+     * the money that they can have been made with waits for it, and that much less lapses before. Says whether the
+     * period is new to this account.
+     */
+    boolean holdUntilClosing(long period) {
+        long nanoUsd = unspentNanoUsd();
+        for (int i = 0; i < openPeriodsEnd; i += 2) {
+            nanoUsd += openPeriods[i] > period ? openPeriods[i + 1] : 0;
+        }
+        if (nanoUsd <= 0) {
+            return false;
+        }
+        book.beforeChange();
+        unresolvedInClosedPeriodsNanoUsd -= nanoUsd;
+        return addToPeriod(period, nanoUsd);
+    }
+
     /** Lets what is unresolved in the closed periods lapse, but for what uncommitted wins claim. */
-    void closePeriodsBefore(long firstOpenPeriod, long claimedNanoUsd) {
+    void closePeriods(Timeline timeline, long claimedNanoUsd) {
         if (deleted) {
             return;
         }
         book.beforeChange();
-        int closed = 0;
-        for (; closed < openPeriodsEnd && openPeriods[closed] < firstOpenPeriod; closed += 2) {
-            unresolvedInClosedPeriodsNanoUsd += openPeriods[closed + 1];
-            lapseAllBut(claimedNanoUsd);
+        int open = 0;
+        for (int i = 0; i < openPeriodsEnd; i += 2) {
+            if (timeline.isOpen(openPeriods[i])) {
+                openPeriods[open++] = openPeriods[i];
+                openPeriods[open++] = openPeriods[i + 1];
+            } else {
+                unresolvedInClosedPeriodsNanoUsd += openPeriods[i + 1];
+                lapseAllBut(claimedNanoUsd);
+            }
         }
         lapseAllBut(claimedNanoUsd);
-        openPeriodsEnd -= closed;
-        System.arraycopy(openPeriods, closed, openPeriods, 0, openPeriodsEnd);
+        openPeriodsEnd = open;
         // What lapses may have been granted since midnight, so it leaves the earlier day's share as it is.
         rebalance(false, day, 0);
     }

@@ -85,7 +85,7 @@ final class Outcomes {
             return Receipt.SAVED;
         }
         boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
-        Day day = book == null ? null : openDay(book, bid.day());
+        Day day = book == null ? null : dayOf(bid, book);
         if (book == null || ((pastHorizon || day == null) && !isOwedRecord(notice))) {
             refuse(bid, book);
             return Receipt.GONE;
@@ -153,6 +153,18 @@ final class Outcomes {
         return custody.forwarded()
                 && notice.kind() != Notice.Kind.FINAL_LOSS
                 && ageMillis <= timeline.settings().horizonMillis();
+    }
+
+    /** The bid's day, if that is open. Books that were restored since the bid may never have had it. */
+    private @Nullable Day dayOf(Bid bid, CampaignBook book) {
+        if (book.day(bid.day()) == null
+                && timeline.format() >= Format.DAYS_SINCE_BACKUP
+                && bid.stampMillis() >= timeline.oldestStampMillis()
+                && timeline.epochs.mayHaveMissedDayOf(bid)) {
+            book.beforeChange();
+            return book.days.openMissed(bid.day(), book.zone(), timeline);
+        }
+        return openDay(book, bid.day());
     }
 
     private @Nullable Day openDay(CampaignBook book, int epochDay) {

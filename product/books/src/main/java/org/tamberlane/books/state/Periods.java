@@ -5,9 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.tamberlane.escrow.message.Bid;
 
 /** Which accounts have money in each open settlement period, so that closing one visits only those. */
@@ -25,7 +23,7 @@ final class Periods {
     }
 
     boolean isOpen(long stampMillis) {
-        return Timeline.periodOf(stampMillis) >= timeline.firstOpenPeriod();
+        return timeline.isOpen(Timeline.periodOf(stampMillis));
     }
 
     void use(LedgerAccount account, long stampMillis, long nanoUsd) {
@@ -38,9 +36,16 @@ final class Periods {
     /** Counts a bid's first notice in the period of its stamp, where its used money is or will be counted after it. */
     void resolve(LedgerAccount account, Bid bid) {
         long period = Timeline.periodOf(bid.stampMillis());
-        if (period < timeline.firstOpenPeriod()) {
+        if (!timeline.isOpen(period)) {
             account.resolveKept(bid.reservedNanoUsd());
         } else if (account.resolve(period, bid.reservedNanoUsd())) {
+            enter(account, period);
+        }
+    }
+
+    /** See {@link LedgerAccount#holdUntilClosing}. */
+    void holdUntilClosing(LedgerAccount account, long period) {
+        if (account.holdUntilClosing(period)) {
             enter(account, period);
         }
     }
@@ -50,25 +55,31 @@ final class Periods {
      * checked against the claims at each closing, and as each period begins, since none closes for a while after the
      * window has grown.
      */
-    void closeDue(boolean firstOpenMoved, boolean periodBegan) {
-        long firstOpen = timeline.firstOpenPeriod();
-        SortedMap<Long, List<LedgerAccount>> due = accountsByPeriod.headMap(firstOpen);
-        if (firstOpenMoved || periodBegan) {
-            ToLongFunction<LedgerAccount> claimed = firstOpenMoved ? claimants.atClosing() : claimants::claimedNanoUsd;
+    void closeDue(boolean closing, boolean periodBegan) {
+        if (closing || periodBegan) {
             List<LedgerAccount> visited = new ArrayList<>(keeping);
-            due.values().forEach(visited::addAll);
-            due.clear();
+            visited.addAll(takeDue());
             keeping.clear();
             for (LedgerAccount account : visited) {
-                account.closePeriodsBefore(firstOpen, claimed.applyAsLong(account));
+                account.closePeriods(timeline, claimants.claimedNanoUsd(account));
                 if (account.keepsClaimedMoney()) {
                     keeping.add(account);
                 }
             }
         } else if (!claimants.any()) {
-            due.values().forEach(accounts -> accounts.forEach(account -> account.closePeriodsBefore(firstOpen, 0)));
-            due.clear();
+            takeDue().forEach(account -> account.closePeriods(timeline, 0));
         }
+    }
+
+    private List<LedgerAccount> takeDue() {
+        List<LedgerAccount> due = new ArrayList<>();
+        long bound = timeline.closesAhead() ? Long.MAX_VALUE : timeline.firstOpenPeriod();
+        accountsByPeriod.headMap(bound).entrySet().removeIf(each -> {
+            boolean closed = !timeline.isOpen(each.getKey());
+            due.addAll(closed ? each.getValue() : List.of());
+            return closed;
+        });
+        return due;
     }
 
     /** For how long the oldest claims have stood, if any money is being kept. */

@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -145,6 +146,9 @@ public final class ShardState {
     public void raiseFormat(int format) {
         if (format > timeline.format()) {
             boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
+            if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
+                campaigns.all().forEach(CampaignBook::releaseLostShares);
+            }
             timeline.setFormat(format);
             if (leavesFirstFormats) {
                 campaigns.migrateHistory();
@@ -256,13 +260,19 @@ public final class ShardState {
     }
 
     private void advance(long millis) {
-        long firstOpenPeriod = timeline.firstOpenPeriod();
+        for (long outlasting : timeline.outlastingNext(millis)) {
+            leases.all()
+                    .forEach(lease ->
+                            lease.accounts().forEach(account -> periods.holdUntilClosing(account, outlasting)));
+        }
+        ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
         timeline.advance(millis, leases.watermarks);
         leases.expireOverdue();
         claimants.forgetExpired();
-        periods.closeDue(
-                timeline.firstOpenPeriod() != firstOpenPeriod, Timeline.periodOf(timeline.ledgerMillis()) != period);
+        LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
+        closings.forEach(claimants::noteClosing);
+        periods.closeDue(!closings.isEmpty(), Timeline.periodOf(timeline.ledgerMillis()) != period);
         outcomes.forgetOld();
     }
 

@@ -17,7 +17,19 @@ public final class Format {
 
     // Days and windows
 
+    /** A day shares its money with one later day at a time. */
+    public static final int DAYS_SHARE_ONCE = 4;
+
+    /** After a restore, a win opens its bid's day if the backup never had it. */
+    public static final int DAYS_SINCE_BACKUP = 4;
+
+    /** A period closes when its own window has passed, even ahead of older ones. */
+    public static final int OWN_WINDOWS = 4;
+
     // Charges and write-offs
+
+    /** What is written off for lateness counts against the budgets before any more is granted. */
+    public static final int LATE_WRITE_OFFS = 4;
 
     // Claims and notices
 

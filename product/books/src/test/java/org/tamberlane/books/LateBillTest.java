@@ -1,0 +1,123 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.Story.DOLLAR;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+
+/** What is written off for lateness counts against the budgets before any more is granted. */
+class LateBillTest {
+    private Story story = new Story(5);
+
+    @ParameterizedTest
+    @CsvSource({"5,", "1000,5"})
+    void anExchangeThatAlwaysBillsAfterSixMinutesStopsGettingBids(long daily, @Nullable Long total) {
+        story.put(Story.campaign(Story.ID, daily, total, "UTC", null, null));
+        Story.Holder holder = story.holder();
+        Queue<Bid> unbilled = new ArrayDeque<>();
+        for (int second = 0; second < 1_800; second++) {
+            holder.want(holder.used + 5);
+            while (holder.used < holder.granted) {
+                unbilled.add(holder.bid());
+            }
+            story.pass(1_000);
+            while (!unbilled.isEmpty()
+                    && holder.stampMillis - unbilled.element().stampMillis() > 360_000) {
+                story.win(unbilled.remove(), 1);
+            }
+        }
+
+        assertThat(story.wins).hasSize(10);
+        assertThat(story.charged()).isEqualTo(5);
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aWriteOffAfterAFinalLossCountsTooButOnlyOnItsDay() throws IOException {
+        writeOffOneDollar();
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        assertThat(story.holder().want(5).granted).isEqualTo(4);
+        assertThat(story.book().isSpentByWriteOffs()).isFalse();
+        story.put(Story.campaign(1));
+        assertThat(story.book().isSpentByWriteOffs()).isTrue();
+        story.put(Story.campaign(5));
+
+        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.wall("2027-01-05T00:00:00Z");
+        story.pass(10_000);
+        assertThat(story.holder().want(5).granted).isEqualTo(5);
+    }
+
+    @Test
+    void aTotalBudgetRemembersWriteOffsOfFinalDays() throws IOException {
+        story.put(Story.campaign(Story.ID, 5, 5L, "UTC", null, null));
+        writeOffOneDollar();
+        for (String day : new String[] {"2027-01-05", "2027-01-06"}) {
+            story.wall(day + "T00:00:00Z");
+            story.pass(4_000_000);
+        }
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+
+        assertThat(story.holder().want(5).granted).isEqualTo(4);
+    }
+
+    @Test
+    void aLateWinIsStillChargedFromMoneyThatWriteOffsKeepFromGrants() {
+        writeOffOneDollar();
+        Bid bid = story.holder().want(1).bid();
+        story.pass(Story.UNTIL_CLOSED + 10_000);
+        assertThat(story.holder().want(5).granted).isEqualTo(4);
+
+        story.win(bid, 1);
+
+        assertThat(story.charged()).isEqualTo(1);
+    }
+
+    @Test
+    void theWriteOffsOfOpenDaysCountFromTheUpgrade() {
+        story = new Story(5, Format.RECORDS);
+        story.put(Story.campaign(Story.ID, 5, 5L, "UTC", null, null));
+        writeOffOneDollar();
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR);
+
+        story.upgrade();
+        story.put(Story.campaign(Story.ID, 100, 5L, "UTC", null, null));
+
+        assertThat(story.holder().want(5).granted).isEqualTo(4);
+    }
+
+    @Test
+    void aCorrectionThatLowersAWriteOffFreesItsMoney() {
+        Story.Holder holder = story.holder().want(5);
+        Bid bid = holder.bid();
+        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.holder().want(5);
+        story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, DOLLAR, 0));
+        story.pass(Story.UNTIL_CLOSED + 10_000);
+
+        story.win(bid, 0.25);
+
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4_750_000_000L);
+    }
+
+    /** Leaves nothing held or charged. */
+    private void writeOffOneDollar() {
+        Story.Holder holder = story.holder().want(5);
+        Bid bid = holder.bid();
+        story.lose(bid);
+        holder.want(6);
+        story.win(bid, 1);
+        assertThat(story.spend().totals().afterLossNanoUsd()).isEqualTo(DOLLAR);
+        story.pass(Story.UNTIL_CLOSED + 10_000);
+    }
+}
