@@ -49,6 +49,9 @@ class NoticeRulingsTest {
 
             JsonNode firstPriceZero = bid("rich", "\"at\": 1,");
             assertThat(win(firstPriceZero, "0")).isEqualTo(204);
+            JsonNode zeroAtFirst = bid("rich");
+            assertThat(win(zeroAtFirst, "0")).isEqualTo(204);
+            assertThat(win(zeroAtFirst, "3")).isEqualTo(204);
             JsonNode fewerViewers = bid("rich", "\"dooh\": {\"impmultiply\": 40},");
             assertThat(winTimes(fewerViewers, "30")).isEqualTo(204);
             JsonNode countedLater = bid("rich", "\"dooh\": {\"impmultiply\": 40},");
@@ -83,13 +86,31 @@ class NoticeRulingsTest {
                             tuple(id(noPrice), BID, 0L),
                             tuple(id(auditedThenWon), 1_000_000L, 0L),
                             tuple(id(firstPriceZero), BID, 0L),
+                            tuple(id(zeroAtFirst), 0L, 0L),
+                            tuple(id(zeroAtFirst), 3_000_000L, 0L),
                             tuple(id(fewerViewers), 30 * BID, 0L),
                             tuple(id(countedLater), 40 * BID, 0L),
                             tuple(id(countedLater), -30 * BID, 0L),
                             tuple(id(successor), BID, 0L),
                             tuple(id(lostThenWon), 0L, BID),
                             tuple(id(late), 2_000_000L, 0L));
+            assertThat(winsCounted("timing=\"late\"")).isEqualTo(5);
+            assertThat(winsCounted("price=\"missing\"")).isEqualTo(2);
         }
+    }
+
+    private double winsCounted(String label) throws Exception {
+        double wins = 0;
+        for (ClusterFile.Node bidder : file.withRole("bidder")) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(bidder.url() + "/metrics"))
+                    .build();
+            wins += http.send(request, HttpResponse.BodyHandlers.ofLines())
+                    .body()
+                    .filter(line -> line.startsWith("tamberlane_bidder_wins_total{") && line.contains(label))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
+        return wins;
     }
 
     @Test
