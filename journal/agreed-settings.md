@@ -13,7 +13,7 @@ A permit now names the window, which settles the bidders. For the ledger's own v
 
 Shortening the window used to stop all closings until the bids under the longer one were due. The simulator showed that this held money that was nearly due for a second whole
 window, and again with each further change. The books now remember which stamps had which window. We could not free the newer bids sooner: money is reported under the newest
-stamp that it may have been spent under, so an account's periods must close in order.
+stamp that it may have been spent under, so an account's periods must close in order. [That has since been solved](own-windows.md).
 
 We looked for relatives. The horizon and the win log's retention go by the same vote. The number of shards can't change, so a node whose file has another stops. Before, such a bidder
 answered 403 to real wins, and such a ledger node would have put new campaigns in the wrong shard. Signing keys and exchanges' settings stay in the file.

@@ -42,6 +42,11 @@ its last stamp closes.
 - Which campaigns are due was first derived from the current wall time. Once turning takes many entries, a replica
   loaded from a snapshot in the middle would have chosen differently from one that kept running. Each campaign now
   stores the time that it was last brought up to.
+- A day could share twice. After a false date, or a move across the date line, it was today again while the false day's accounts still held money for it.
+  Opening the real tomorrow then overwrote its share: 80 of 90 timely wins were written off, and $10 stayed held for good. The simulator had wrong
+  clocks and midnights, but never together. Such a midnight now recalls the money instead. `RandomHistoryTest` mixes them, and 39 of its 150 seeds failed before.
+- A restore across two midnights skipped the day between, whose wins got 410. Opening skipped days as the calendar turns would also have opened
+  the eve of a false date, and once that was final the real date could not come back. So a win from before the restore opens its day.
 
 ## What it costs
 

@@ -1,0 +1,41 @@
+# Closing each period by its own window
+
+## The problem
+
+Periods closed in order. So a `win_window` of 1800 s that stood for four seconds held all newer money for half an hour: a lease
+that was opened 10 s after the window went back to 10 s, and then died, should return its money in 50 s and took over 1,800.
+[We had called that unavoidable](agreed-settings.md), because money is reported under the newest stamp that it may have been spent
+under. A bid of the long window can thus be counted in a period of the short one, and closing that period early would free it.
+The simulator agreed with us, since it allowed every lease the longest window that had ever been in force.
+
+## The options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| One window for each lease, and brokers change leases | Bidders' leases end with their broker's, so every change of window would stop the bidding for a moment. Leases live for days, so without the change newer money would still wait |
+| A new generation of every campaign | A recall of all money, which [midnight](midnight.md) was rebuilt to avoid |
+| Hold the short periods for a fixed time, the longest that a report can lag | A thread that pauses between sending and counting a bid has no such bound |
+| Report used money for each window apart | A new field in every report and account, for an event that is rare |
+| **Bound the long window's unreported bids by what the account had** | Chosen. It changes no message and adds no field to an account |
+
+When the last period of a longer window ends, no more bids can be made under it. Those that are still unreported were made with money
+that the ledger sees as unspent, or that was reported under later stamps. That sum is added to the long period, and taken off what the
+closed periods have left unresolved. So exactly that much less lapses until the long period closes, and it is all money that was leased under the long window.
+
+We first meant to take it off the next period instead. If the window grows again inside that period, it closes later than the one before,
+and the added sum would lapse before the subtracted one counted. Taking it off at once is safe in any order.
+
+## What else had to change
+
+- **Claims** remembered each closing by the first period that it left open. They now remember it by the period that follows each run of closed
+  ones, and a new claimant notes the runs that closed without it. Permits name the newest period that is about to close.
+- **The horizon, final losses and midnight's shares** still go by the oldest open period, which is safe and holds no money back from grants.
+- **An upgrade** may come while newer periods are already overdue. Closing those at once would surprise bidders that have not claimed for them,
+  so the periods from before the upgrade close in order.
+
+## What it does not do
+
+Stamps run up to 5 s ahead and settle in periods of 5 s, so money that is leased within 10 s of a longer window waits for it. A dead bidder's
+money belongs to its broker's lease, and waits for the window under which the broker reports it.
