@@ -41,4 +41,4 @@ all the same. We judged that rarer than a need for a flat tail over HTTPS. The t
 
 ## Left open
 
-Neither the generator nor the bidder's rehearsal speaks TLS, so there is no open-loop latency for it, and its code is cold in a fresh bidder.
+The bidder's rehearsal speaks no TLS, so that code is cold in a fresh bidder. The generator [has since learned it](floor-and-wire.md).

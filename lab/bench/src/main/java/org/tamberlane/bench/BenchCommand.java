@@ -84,7 +84,10 @@ public final class BenchCommand extends ConsoleCommand {
             rig.discard();
         }
         print(report, findings, console);
-        if (out != null && report.passed()) {
+        // An older build may have a fault that today's audit finds, and its speed is still worth comparing.
+        if (out != null && (report.passed() || options.cluster().servers() != null)) {
+            console.section("audit");
+            console.keep("passed", report.passed() ? 1 : 0);
             Json.MAPPER
                     .writerWithDefaultPrettyPrinter()
                     .writeValue(out.resolve("figures.json").toFile(), console.kept());

@@ -11,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -43,6 +44,18 @@ class RelayTest {
     void stop() throws IOException {
         relay.close();
         target.close();
+    }
+
+    @Test
+    void countsTheBytesOfBothDirections() throws IOException {
+        try (Socket client = new Socket(LOOPBACK, port);
+                Socket server = target.accept()) {
+            client.getOutputStream().write(new byte[300]);
+            server.getOutputStream().write(server.getInputStream().readNBytes(300), 0, 20);
+            client.getInputStream().readNBytes(20);
+
+            assertThat(relay.traffic()).isEqualTo(Map.of(port, 320L));
+        }
     }
 
     @Test

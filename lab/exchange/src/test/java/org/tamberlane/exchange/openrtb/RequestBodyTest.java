@@ -44,6 +44,24 @@ class RequestBodyTest {
                 .isEqualTo(request.imps());
     }
 
+    @Property(seed = "1", tries = 200)
+    void paddingToASizeChangesOnlyTheExtendedIds(@ForAll long number) throws IOException {
+        Request request = new Workload(WorkloadSpec.standard(1)).request(0, number);
+        var usual = new Text();
+        var padded = new Text();
+        RequestBody.write(1, "r1", request, usual);
+        RequestBody.write(1, "r1", request, 8000, padded);
+
+        assertThat(padded.length()).isBetween(7_950, 8_500);
+        assertThat(withoutExtendedIds(padded)).isEqualTo(withoutExtendedIds(usual));
+    }
+
+    private static JsonNode withoutExtendedIds(Text body) throws IOException {
+        JsonNode json = Json.MAPPER.readTree(body.toString());
+        json.withObject("/user").remove("eids");
+        return json;
+    }
+
     private static Request.Imp imp(JsonNode imp) {
         return new Request.Imp(
                 imp.at("/banner/format")
