@@ -1,0 +1,109 @@
+"""Plays a machine's share of the load and of the cuts, and audits the run afterwards."""
+
+import json
+import shutil
+import time
+from datetime import datetime, timezone
+
+import packets
+from machine import Machine, get_when_ready
+from plan import EXCHANGES, FILES_PORT, Generator, Node, Plan
+from sampling import Sampler
+
+# Generators open their connections for this long before the first request is due.
+CONNECTING_SECONDS = 1
+# The lease, and the time that stranded money has to return, beyond the win window.
+RETURN_SECONDS = 45
+
+
+def victim(number: int) -> str:
+    return f"victim-{number}"
+
+
+def workload_options(plan: Plan) -> list[str]:
+    return ["--seed", str(plan.seed), *plan.workload_options]
+
+
+def bidder_options(plan: Plan, bidders: list[Node]) -> list[str]:
+    urls = [
+        f"{b.region}={plan.bidder_url(b)}/bid/{name}?key={plan.secret(name)}" for b in bidders for name in EXCHANGES
+    ]
+    trust = ["--https", "--ca-file", str(plan.folder / "https.pem")] if plan.https else []
+    return [f"--bid-url={url}" for url in urls] + trust
+
+
+def instant(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def play(machine: Machine, start: int, linger_seconds: int) -> None:
+    """Returns when the load is over, its notices are drained and the victims' money is due back."""
+    plan = machine.plan
+    (machine.out / "start").write_text(str(start))
+    running = {}
+    for generator in plan.generators():
+        if generator.host == machine.host:
+            name = f"generator-{generator.number}"
+            options = ["--record", str(machine.data / name), "--start-at", instant(start - CONNECTING_SECONDS)]
+            running[name] = machine.start_tamberlane(name, "exchange", *options, *generator_options(plan, generator))
+    for number, cut in enumerate(plan.cuts if machine.host == plan.auditor else []):
+        name = victim(number)
+        watch = f"{plan.win_window_seconds + RETURN_SECONDS}s"
+        options = ["--record", str(machine.data / name), "--at", instant(start + cut.second), "--watch", watch]
+        running[name] = machine.start_tamberlane(name, "cut", name, *options, *plan.admin_options(cut.region))
+    time.sleep(max(0, start - time.time()))
+    with packets.timed(machine):
+        Sampler(machine).run(start, plan.seconds + linger_seconds)
+    for name, process in running.items():
+        machine.finish(name, process)
+        for series in (machine.data / name).glob("seconds-*.csv"):
+            shutil.copy(series, machine.out)
+
+
+def generator_options(plan: Plan, generator: Generator) -> list[str]:
+    region = generator.region
+    share = 1 / len(region.generators)
+    first, *later = region.phases
+    options = ["--no-admin", "--generator", str(generator.number), "--origin", str(plan.regions.index(region))]
+    options += ["--rate", str(first.rate * share), "--duration", f"{first.seconds}s", "--notice-pipeline", "64"]
+    for phase in later:
+        extras = f"new-connections={phase.new_connections},replays={phase.replays * share}"
+        options += ["--then", f"rate={phase.rate * share},duration={phase.seconds}s,{extras}"]
+    for other in plan.regions:
+        bidders = [node for node in plan.nodes("bidder") if node.region == other.name]
+        if other is not region and bidders:
+            options += ["--notice-url", f"{other.name}={plan.bidder_url(bidders[generator.number % len(bidders)])}"]
+    return options + workload_options(plan) + bidder_options(plan, generator.bidders) + plan.exchange_options
+
+
+def audit(machine: Machine, faults: list[str]) -> None:
+    """Each generator summarises its record where it lies, and the auditor judges the summaries together."""
+    plan = machine.plan
+    options = ["--win-window", f"{plan.win_window_seconds}s", *(f"--fault={fault}" for fault in faults)]
+    if machine.host == plan.auditor:
+        publish_cuts(machine)
+    for generator in plan.generators():
+        if generator.host == machine.host:
+            record = machine.data / f"generator-{generator.number}"
+            for name in "campaigns.jsonl", "spend.jsonl", "events.json":
+                (record / name).write_bytes(get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/{name}"))
+            summary = record / "summary"
+            machine.run_tamberlane("summarise", "audit", "--record", str(record), "--summarise", str(summary), *options)
+            summary.rename(machine.served / f"{generator.number}.summary")
+    if machine.host == plan.auditor:
+        summaries = []
+        for generator in plan.generators():
+            summary = machine.data / f"{generator.number}.summary"
+            summary.write_bytes(get_when_ready(f"http://{generator.host}:{FILES_PORT}/{summary.name}"))
+            summaries.append(str(summary))
+        machine.run_tamberlane("audit", "audit", *plan.admin_options(), *options, "--record", *summaries)
+        print((machine.out / "audit.log").read_text())
+
+
+def publish_cuts(machine: Machine) -> None:
+    files = sorted(machine.data.glob("victim-*/events.json"))
+    events = [event for file in files for event in json.loads(file.read_text())["all"]]
+    draft = machine.data / "events.json"
+    draft.write_text(json.dumps({"version": 1, "all": events}))
+    shutil.copy(draft, machine.out)
+    draft.rename(machine.served / draft.name)

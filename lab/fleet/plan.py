@@ -1,0 +1,136 @@
+"""A run on separate machines, as its JSON file describes it. docs/load-testing.md lists the fields."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+ADMIN_PORT = 9001
+FILES_PORT = 9900
+FIRST_BROKER_PORT = 9400
+FIRST_BID_PORT = 10000
+FIRST_STATUS_PORT = 11000
+EXCHANGES = ("default", "final-losses")
+
+
+@dataclass(frozen=True)
+class Node:
+    role: str
+    name: str
+    region: str
+    host: str
+    status_port: int
+    # A bidder's for requests, or a broker's for bidders.
+    port: int = 0
+
+
+@dataclass(frozen=True)
+class Phase:
+    """`rate` and `replays` are for the whole region, and `new_connections` is from each generator to each bidder."""
+
+    rate: float
+    seconds: int
+    new_connections: int = 0
+    replays: float = 0
+
+
+@dataclass(frozen=True)
+class Region:
+    """The lists name machines. A machine that is named twice runs two nodes."""
+
+    name: str
+    ledgers: list[str]
+    brokers: list[str]
+    bidders: list[str]
+    generators: list[str]
+    phases: list[Phase]
+
+
+@dataclass(frozen=True)
+class Cut:
+    """A campaign's budget falls to zero at this second, through that region's ledger node if it takes the edit."""
+
+    second: float
+    region: str
+
+
+@dataclass(frozen=True)
+class Generator:
+    number: int
+    host: str
+    region: Region
+    bidders: list[Node]
+
+
+@dataclass(frozen=True)
+class Plan:
+    folder: Path
+    seed: int
+    auditor: str
+    regions: list[Region]
+    cuts: list[Cut] = field(default_factory=list)
+    shards: int = 1
+    win_window_seconds: int = 300
+    bidder_threads: int = 1
+    bidders_per_generator: int = 4
+    https: bool = False
+    sentinels: bool = False
+    workload_options: list[str] = field(default_factory=list)
+    exchange_options: list[str] = field(default_factory=list)
+    java_options: dict[str, str] = field(default_factory=dict)
+    processors: dict[str, str] = field(default_factory=dict)
+
+    @staticmethod
+    def read(folder: Path) -> "Plan":
+        fields = json.loads((folder / "plan.json").read_text())
+        for region in fields["regions"]:
+            region["phases"] = [Phase(**phase) for phase in region["phases"]]
+        fields["regions"] = [Region(**region) for region in fields["regions"]]
+        fields["cuts"] = [Cut(**cut) for cut in fields.get("cuts", [])]
+        return Plan(folder.resolve(), **fields)
+
+    @property
+    def fleet_file(self) -> Path:
+        return self.folder / "fleet.json"
+
+    @property
+    def seconds(self) -> int:
+        return max(sum(phase.seconds for phase in region.phases) for region in self.regions)
+
+    def secret(self, name: str) -> str:
+        return (self.folder / "secrets" / name).read_text().strip()
+
+    def nodes(self, role: str | None = None) -> list[Node]:
+        nodes: list[Node] = []
+        for region in self.regions:
+            for kind, hosts in ("ledger", region.ledgers), ("broker", region.brokers), ("bidder", region.bidders):
+                for number, host in enumerate(hosts, 1):
+                    earlier = hosts[: number - 1].count(host)
+                    ports = {
+                        "ledger": (ADMIN_PORT, 0),
+                        "broker": (FIRST_BROKER_PORT + 2 * earlier, FIRST_BROKER_PORT + 2 * earlier + 1),
+                        "bidder": (FIRST_STATUS_PORT + earlier, FIRST_BID_PORT + earlier),
+                    }[kind]
+                    nodes.append(Node(kind, f"{region.name}-{kind}-{number}", region.name, host, *ports))
+        return [node for node in nodes if role in (None, node.role)]
+
+    def generators(self) -> list[Generator]:
+        """Each takes the next few of its region's bidders in turn, so that all bidders get the same load."""
+        generators: list[Generator] = []
+        for region in self.regions:
+            bidders = [node for node in self.nodes("bidder") if node.region == region.name]
+            for index, host in enumerate(region.generators):
+                first = index * len(bidders) // len(region.generators)
+                taken = (bidders[first:] + bidders[:first])[: self.bidders_per_generator]
+                generators.append(Generator(len(generators), host, region, taken))
+        return generators
+
+    def admin_urls(self, first_region: str | None = None) -> list[str]:
+        ledgers = sorted(self.nodes("ledger"), key=lambda node: node.region != first_region)
+        return [f"http://{node.host}:{node.status_port}" for node in ledgers]
+
+    def admin_options(self, first_region: str | None = None) -> list[str]:
+        urls = ",".join(self.admin_urls(first_region))
+        return ["--url", urls, "--token-file", str(self.folder / "secrets" / "token")]
+
+    def bidder_url(self, bidder: Node) -> str:
+        return f"{'https' if self.https else 'http'}://{bidder.host}:{bidder.port}"

@@ -1,0 +1,122 @@
+"""Writes a plan's fleet file, starts a machine's nodes as in production, and loads the campaigns."""
+
+import json
+import subprocess
+import sys
+import urllib.request
+from itertools import count
+from pathlib import Path
+
+import load
+from machine import Machine, get_when_ready
+from plan import EXCHANGES, FILES_PORT, Plan
+
+SENTINEL_SIZES = ("970x250", "160x600", "300x600", "336x280")
+VICTIM_SIZE = "320x100"
+# docs/sizing.md asks for these between regions.
+TCP_BUFFERS = {"tcp_wmem": "4096 16384 33554432", "tcp_rmem": "4096 131072 33554432"}
+
+
+def prepare(plan: Plan, launcher: Path) -> None:
+    fleet: dict[str, object] = {
+        "version": 1,
+        "shards": plan.shards,
+        "win_window": f"{plan.win_window_seconds}s",
+        "listen": "0.0.0.0",
+        "data_dir": "data",
+        "tls": {"ca_file": "secrets/ca.pem", "cert_file": "secrets/{role}.pem", "key_file": "secrets/{role}.key"},
+        "regions": [{"name": r.name, "notice_url": f"https://{r.name}.notices.example"} for r in plan.regions],
+        "ledgers": [{"name": n.name, "region": n.region, "host": n.host} for n in plan.nodes("ledger")],
+        "brokers": [
+            {"name": n.name, "region": n.region, "host": n.host, "http_port": n.status_port, "link_port": n.port}
+            for n in plan.nodes("broker")
+        ],
+        "bidders": {"threads": plan.bidder_threads},
+        "exchanges": [
+            {
+                "name": name,
+                "key_files": [f"secrets/{name}"],
+                "network_allowance": "10ms",
+                "final_losses": name == "final-losses",
+                "states_gdpr": True,
+            }
+            for name in EXCHANGES
+        ],
+        "signing": {"sign_with": 1, "keys": [{"id": 1, "file": "secrets/signing"}]},
+        "admin_tokens": [{"name": "lab", "role": "operate", "file": "secrets/token"}],
+    }
+    if plan.https:
+        fleet["bid_https"] = {"cert_file": "https.pem", "key_file": "https.key"}
+        make_certificate(plan)
+    plan.fleet_file.write_text(json.dumps(fleet, indent=1))
+    subprocess.run([launcher, "config", "keygen", plan.fleet_file], check=True, stdout=subprocess.DEVNULL)
+
+
+def make_certificate(plan: Plan) -> None:
+    names = ",".join(sorted({f"DNS:{node.host}" for node in plan.nodes("bidder")}))
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=bidders".split()
+    files = ["-keyout", "https.key", "-out", "https.pem", "-addext", f"subjectAltName={names}"]
+    subprocess.run(request + files, cwd=plan.folder, check=True, stderr=subprocess.DEVNULL)
+
+
+def up(machine: Machine) -> None:
+    """Returns once this machine's nodes are ready. Bidders start after the campaigns are loaded."""
+    plan = machine.plan
+    machine.served.mkdir()
+    machine.start("files", [sys.executable, "-m", "http.server", "-d", str(machine.served), str(FILES_PORT)])
+    for setting, value in TCP_BUFFERS.items():
+        Path("/proc/sys/net/ipv4", setting).write_text(value)
+    # A ledger node's folder is named in the fleet file, relative to it.
+    (plan.folder / "data").symlink_to(machine.data)
+    for node in machine.nodes("ledger") + machine.nodes("broker"):
+        options = ["--config", str(plan.fleet_file), "--name", node.name]
+        if node.role == "ledger":
+            machine.run_tamberlane("init", "ledger", "init", *options)
+        machine.start_tamberlane(node.name, node.role, *options)
+    if machine.host == plan.auditor:
+        load_campaigns(machine)
+    for node in machine.nodes("bidder"):
+        get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/spend.jsonl")
+        ports = ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
+        machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
+    for node in machine.nodes():
+        get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
+
+
+def load_campaigns(machine: Machine) -> None:
+    plan = machine.plan
+    for url in plan.admin_urls():
+        get_when_ready(f"{url}/readyz")
+    sizes = {load.victim(number): VICTIM_SIZE for number in range(len(plan.cuts))}
+    if plan.sentinels:
+        sizes |= {sentinel(shard, plan.shards): size for shard, size in zip(range(plan.shards), SENTINEL_SIZES)}
+    if sizes:
+        lines = "".join(rich_campaign(name, size) + "\n" for name, size in sizes.items())
+        headers = {"Authorization": f"Bearer {plan.secret('token')}", "Content-Type": "application/x-ndjson"}
+        urllib.request.urlopen(urllib.request.Request(f"{plan.admin_urls()[0]}/v1/campaigns", lines.encode(), headers))
+    # A run without requests loads the campaigns, and saves them for the audit.
+    options = ["--load", "--rate", "0", "--duration", "1ms", "--connections", "1", "--record", str(machine.served)]
+    bidder = load.bidder_options(plan, plan.nodes("bidder")[:1])
+    machine.run_tamberlane("load", "exchange", *options, *load.workload_options(plan), *bidder, *plan.admin_options())
+
+
+def sentinel(shard: int, shards: int) -> str:
+    names = (f"sentinel-{number}" for number in count())
+    return next(name for name in names if crc32c(name) % shards == shard)
+
+
+def crc32c(text: str) -> int:
+    """The hash that shards campaigns, which Python's library lacks."""
+    crc = 0xFFFFFFFF
+    for byte in text.encode():
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def rich_campaign(name: str, size: str) -> str:
+    """It outbids the workload's campaigns for its size and never runs dry, so that a gap or a late cut shows."""
+    creative = {"id": "c", "type": "banner", "sizes": [size], "markup": "<p>rich</p>", "domain": "rich.example"}
+    money = {"daily_budget": "999000000", "bid_cpm": "30", "pacing": "asap"}
+    return json.dumps({"id": name, "advertiser": "rich", **money, "creatives": [creative]})
