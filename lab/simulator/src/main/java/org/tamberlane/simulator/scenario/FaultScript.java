@@ -35,8 +35,18 @@ final class FaultScript extends Script {
     private final Faults faults;
 
     FaultScript(Setup setup) {
-        super(setup, layout(setup));
-        faults = new Faults(world, operator, setup.plan().faults(), new Dice(dice.seed()), tally, this::trace);
+        this(setup, layout(setup, false), setup.plan().faults());
+    }
+
+    /** A window long enough that money which waits for it wrongly is overdue, and the faults that bear on that. */
+    static FaultScript withLongWindow(Setup setup) {
+        return new FaultScript(
+                setup, layout(setup, true), List.of(Fault.CHANGE_WINDOW, Fault.CRASH, Fault.TURN_AWAY_NOTICES));
+    }
+
+    private FaultScript(Setup setup, Layout layout, List<Fault> kinds) {
+        super(setup, layout);
+        faults = new Faults(world, operator, kinds, new Dice(dice.seed()), tally, this::trace);
         world.observe(books);
         world.observe(new TimeChecks(world));
         world.observe(new MidnightChecks(world, tally));
@@ -52,10 +62,11 @@ final class FaultScript extends Script {
         settle();
     }
 
-    private static Layout layout(Setup setup) {
+    private static Layout layout(Setup setup, boolean longWindow) {
         Dice dice = setup.dice();
         int drawn = dice.chance(0.004) ? Math.min(600, (int) dice.spread(8, 900)) : dice.count(1, 6);
-        long windowMillis = dice.chance(0.002) ? 300_000 : dice.spread(1_000, 10_000);
+        long usualMillis = dice.chance(0.002) ? 300_000 : dice.spread(1_000, 10_000);
+        long windowMillis = longWindow ? dice.between(60_000, 150_000) : usualMillis;
         var settings = new BooksSettings(windowMillis, windowMillis + dice.between(20_000, 40_000), 92);
         var geography =
                 Geography.random(dice.count(2, 4), dice.chance(0.7) ? 1 : 2, setup.biddersOr(drawn), dice.seed());

@@ -18,6 +18,7 @@ import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
+import org.tamberlane.simulator.world.LedgerNode;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
@@ -61,9 +62,9 @@ final class OddMidnightScript extends Script implements Observer {
         trace("the ledger's clocks leap ahead");
         tally.add(Figure.FAULTS, 1);
         long errorMillis = dice.spread(DAY_MILLIS, 400 * DAY_MILLIS);
-        world.ledgers().forEach(node -> node.setWallError(errorMillis));
-        scheduler.runFor(dice.between(1_000, 6_000));
-        world.ledgers().forEach(node -> node.setWallError(0));
+        restartLedger(errorMillis);
+        scheduler.runFor(dice.between(3_000, 6_000));
+        restartLedger(0);
         scheduler.runFor(Math.max(0, MIDNIGHT_MILLIS - world.wallMillis()) + dice.between(5_000, 20_000));
         settle();
 
@@ -75,6 +76,15 @@ final class OddMidnightScript extends Script implements Observer {
         shard.restore(backup);
         world.nodes().forEach(Node::start);
         sendEveryWinAgain();
+    }
+
+    /** A running node would ignore so brief a leap. */
+    private void restartLedger(long wallErrorMillis) {
+        for (LedgerNode node : world.ledgers()) {
+            node.setWallError(wallErrorMillis);
+            node.crash();
+            node.start();
+        }
     }
 
     private void settle() {

@@ -8,8 +8,9 @@ public enum Scenario {
     GAPS(80, GapScript::new),
     RESTORES(38, RestoreScript::new),
     MALFORMED(30, MalformedScript::new),
-    WRONG_DATE(14, WrongDateScript::new),
-    ODD_MIDNIGHT(6, OddMidnightScript::new),
+    WRONG_DATE(8, WrongDateScript::new),
+    ODD_MIDNIGHT(4, OddMidnightScript::new),
+    WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new);
 

@@ -2,7 +2,6 @@ package org.tamberlane.simulator.mutants;
 
 import java.util.List;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
-import org.tamberlane.simulator.scenario.Fault;
 import org.tamberlane.simulator.scenario.Scenario;
 
 /** The rules of midnight, of windows, of write-offs, of edits, and of how much the books keep. */
@@ -35,19 +34,22 @@ final class BooksMutants {
                         "late write-offs count against their day", new Edit(BOOK, "- lateWriteOffsNanoUsd(day)", "")),
                 new Mutant(
                         "late write-offs count against a total budget",
-                        new Edit(BOOK, "- lifetimeLateWriteOffsNanoUsd()", "")),
+                        new Edit(
+                                BOOK,
+                                "lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd()",
+                                "lifetimeCommittedNanoUsd()")),
                 new Mutant(
                                 "no money waits for a longer window than it was leased for",
                                 new Edit(TIMELINE, "return !pastWindows.isEmpty() &&", "return false &&"))
-                        .under(Fault.CHANGE_WINDOW, Fault.CRASH),
+                        .in(Scenario.WINDOWS),
                 new Mutant(
                                 "money waits for a longer window though it is reported under a shorter",
                                 new Edit(SHARD_STATE, "periods.holdUntilClosing(account, outlasting)", "{}"))
-                        .under(Fault.CHANGE_WINDOW, Fault.CRASH),
+                        .in(Scenario.WINDOWS),
                 new Mutant(
                                 "bidders hear of the periods that will close ahead",
                                 new Edit(TIMELINE, "openUntilMillis(period) < thenMillis", "false"))
-                        .under(Fault.CHANGE_WINDOW, Fault.TURN_AWAY_NOTICES),
+                        .in(Scenario.WINDOWS),
                 new Mutant(
                         "an edit counts once",
                         new Edit(SHARD_STATE, "recentEdits.once(edit.key(),", "recentEdits.once(Command.NO_KEY,")),
