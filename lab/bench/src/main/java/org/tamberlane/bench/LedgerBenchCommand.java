@@ -1,0 +1,70 @@
+package org.tamberlane.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.bench.ledger.LedgerRun;
+import org.tamberlane.bench.rig.Console;
+import org.tamberlane.bench.rig.Rig;
+import org.tamberlane.cluster.ClusterSpec;
+import org.tamberlane.node.config.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tamberlane bench-ledger}. */
+@Command(
+        name = "bench-ledger",
+        sortOptions = false,
+        showDefaultValues = true,
+        description =
+                "Plays a whole fleet's brokers against five ledger nodes, and prints what their leases and notices cost. Exits 0 only if the ledger has charged exactly the wins that it acknowledged.")
+public final class LedgerBenchCommand extends ConsoleCommand {
+    @Option(
+            names = "--wins",
+            paramLabel = "N",
+            description = "Offered a second. Less is sent while 400,000 notices wait.")
+    private int wins = 20_000;
+
+    @Option(names = "--losses", paramLabel = "N", description = "Final losses a second.")
+    private int losses = 85_000;
+
+    @Option(names = "--campaigns", paramLabel = "N")
+    private int campaigns = 40_000;
+
+    @Option(names = "--shards", paramLabel = "N")
+    private int shards = 1;
+
+    @Option(names = "--warm-up", paramLabel = "D")
+    private Duration warmUp = Duration.ofSeconds(30);
+
+    @Option(names = "--duration", paramLabel = "D", description = "Measured, after the warm-up.")
+    private Duration duration = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--java-options",
+            paramLabel = "ROLE=OPTIONS",
+            description = "Further JVM options, such as a profiler's.")
+    private Map<Role, String> javaOptions = new LinkedHashMap<>();
+
+    @Option(
+            names = "--servers",
+            paramLabel = "DIR",
+            description = "Measures the nodes of another checkout or unpacked release.")
+    private @Nullable Path servers;
+
+    @Override
+    boolean run(Console console) throws IOException, InterruptedException {
+        ClusterSpec.Builder cluster = ClusterSpec.builder().shards(shards).servers(servers);
+        javaOptions.forEach(cluster::javaOptions);
+        Rig rig = Rig.up("bench-ledger", cluster.build(), console);
+        boolean exact = new LedgerRun(rig, console, new LedgerRun.Load(shards, campaigns, wins, losses))
+                .measure(warmUp, duration);
+        if (exact) {
+            rig.discard();
+        }
+        return exact;
+    }
+}
