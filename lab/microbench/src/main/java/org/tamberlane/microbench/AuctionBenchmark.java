@@ -33,7 +33,7 @@ import org.tamberlane.exchange.workload.Campaign;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 
-/** The auction alone, on the default workload. Campaigns with a total budget are taken to have spent it. */
+/** The auction alone, on a standard workload. Campaigns with a total budget are taken to have spent it. */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
@@ -60,22 +60,28 @@ public class AuctionBenchmark implements Buyer<String> {
     @Param("none")
     public String privacy = "none";
 
+    /** Or {@code field}. */
+    @Param("default")
+    public String workload = "default";
+
     @Param({"40000", "400000"})
     public int campaigns;
 
     private final Auctioneer<String> auctioneer = new Auctioneer<>(this, SEED);
     private final List<CampaignIndex.Entry<String>> entries = new ArrayList<>();
     private final byte[][] bodies = new byte[REQUESTS][];
-    private final byte[] received = new byte[1 << 16];
+    private final byte[] received = new byte[Auctioneer.MAX_BODY_BYTES];
     private CampaignIndex<String> index = CampaignIndex.empty();
     private long[] fundedSlots = {};
     private int turn;
+    private final BitSet funded = new BitSet();
 
     @Setup
     public void draw() {
-        Workload workload = new Workload(WorkloadSpec.standard(SEED).with("campaigns", campaigns));
-        BitSet funded = new BitSet();
-        for (Campaign campaign : workload.campaigns()) {
+        WorkloadSpec spec = workload.equals("field") ? WorkloadSpec.field(SEED) : WorkloadSpec.standard(SEED);
+        var drawn = new Workload(spec.with("campaigns", campaigns));
+
+        for (Campaign campaign : drawn.campaigns()) {
             funded.set(entries.size(), campaign.totalBudgetNanoUsd().isEmpty());
             entries.add(new CampaignIndex.Entry<>(
                     entries.size(),
@@ -86,7 +92,7 @@ public class AuctionBenchmark implements Buyer<String> {
         index = build();
         for (int i = 0; i < REQUESTS; i++) {
             Text body = new Text();
-            RequestBody.write(SEED, "request-" + i, workload.request(i % 4, i), body);
+            RequestBody.write(SEED, "request-" + i, drawn.request(i % 4, i), body);
             bodies[i] = withPrivacyString(body.toString()).getBytes(UTF_8);
         }
     }
@@ -103,7 +109,14 @@ public class AuctionBenchmark implements Buyer<String> {
     /** Includes a copy of the body, as from a socket's buffer. */
     @Benchmark
     public int read() {
-        byte[] body = bodies[turn++ & (REQUESTS - 1)];
+        return read(nextBody());
+    }
+
+    byte[] nextBody() {
+        return bodies[turn++ & (REQUESTS - 1)];
+    }
+
+    int read(byte[] body) {
         System.arraycopy(body, 0, received, 0, body.length);
         if (!auctioneer.read(received, 0, body.length)) {
             throw new IllegalStateException(auctioneer.problem());
@@ -113,7 +126,27 @@ public class AuctionBenchmark implements Buyer<String> {
 
     @Benchmark
     public int readAndBid() {
-        return read() + auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
+        return read() + bid();
+    }
+
+    int bid() {
+        return auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
+    }
+
+    /** The number of bids, or -1 for a body that is refused. */
+    int answer(byte[] body) {
+        return auctioneer.read(body, 0, body.length) ? bid() : -1;
+    }
+
+    /** Adds campaigns that have money. */
+    void add(List<String> lines) {
+        for (String line : lines) {
+            funded.set(entries.size());
+            entries.add(new CampaignIndex.Entry<>(
+                    entries.size(), "added", CampaignJson.parse(line).offer()));
+        }
+        fundedSlots = funded.toLongArray();
+        index = build();
     }
 
     @Benchmark
