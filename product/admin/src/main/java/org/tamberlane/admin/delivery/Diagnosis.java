@@ -91,6 +91,9 @@ final class Diagnosis {
             obstacles.add(new Obstacle("total_budget_spent", "Its total budget is spent."));
         } else if (standing.budgetNanoUsd() - standing.chargedNanoUsd() < bidNanoUsd) {
             obstacles.add(new Obstacle("daily_budget_spent", "Today's budget is spent."));
+        } else if (standing.spentByWriteOffs()) {
+            obstacles.add(new Obstacle(
+                    "budget_written_off", "The rest of its budget went to wins that an exchange billed too late."));
         } else if (standing.freeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
             obstacles.add(new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
         }
