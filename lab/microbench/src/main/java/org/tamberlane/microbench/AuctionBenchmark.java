@@ -44,6 +44,10 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 public class AuctionBenchmark implements Buyer<String> {
     private static final long SEED = 7;
     private static final int REQUESTS = 1 << 16;
+
+    /** A field request whose number has only higher bits is the first of its session. */
+    private static final int SESSION_SHIFT = 14;
+
     private static final ExchangeSettings EXCHANGE =
             ExchangeSettings.standard("default", false).withPrivacy(new PrivacyTerms(42, true));
     private static final byte[] NOTICE_URL = ("https://notices.example/win/" + "t".repeat(160)).getBytes(UTF_8);
@@ -92,7 +96,11 @@ public class AuctionBenchmark implements Buyer<String> {
         index = build();
         for (int i = 0; i < REQUESTS; i++) {
             Text body = new Text();
-            RequestBody.write(SEED, "request-" + i, drawn.request(i % 4, i), body);
+            RequestBody.write(
+                    SEED,
+                    "request-" + i,
+                    drawn.request(i % 4, spec.field() == null ? i : (long) i << SESSION_SHIFT),
+                    body);
             bodies[i] = withPrivacyString(body.toString()).getBytes(UTF_8);
         }
     }
