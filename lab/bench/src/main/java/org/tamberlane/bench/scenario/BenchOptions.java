@@ -38,6 +38,8 @@ public final class BenchOptions {
         SCENARIOS.put("wins", new WinStorm());
         SCENARIOS.put("fresh-bidder", new FreshBidder());
         SCENARIOS.put("admin", new AdminTimings());
+        SCENARIOS.put("patches", new Patches());
+        SCENARIOS.put("reprice", new Reprice());
         SCENARIOS.put("leader-no-brokers", new Outage(Faults::leaderLosesBrokers));
         SCENARIOS.put("leader-region-off", new Outage(Faults::leadersRegionCutOff));
         SCENARIOS.put("leader-deaf", new Outage(Faults::leaderHearsNothing));
