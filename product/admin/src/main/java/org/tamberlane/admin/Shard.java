@@ -18,8 +18,8 @@ public interface Shard {
     /** Holds a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
     HeldEdit hold(String campaignId);
 
-    /** Returns once a majority of the replicas has answered, and fails within half a second otherwise. */
-    void requireMajority();
+    /** As {@link #catchUp}, but it fails quickly if another node would do better: without a majority, or a link to the leader. */
+    void catchUpOrRefuse();
 
     /** Whether {@link #catchUp} can expect an answer now. Writes need no such link, as another replica passes them on. */
     boolean hearsLeader();

@@ -34,9 +34,9 @@ public record Shards(List<Shard> all) {
         });
     }
 
-    public void requireMajority() {
+    public void catchUpOrRefuse() {
         onEach(shard -> {
-            shard.requireMajority();
+            shard.catchUpOrRefuse();
             return shard;
         });
     }

@@ -78,7 +78,12 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public void requireMajority() {
+    public void catchUpOrRefuse() {
+        requireMajority();
+        catchUp();
+    }
+
+    private void requireMajority() {
         if (!hasMajority) {
             throw new UnavailableException("this node can't reach a majority of the replicas");
         }

@@ -60,7 +60,7 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
 
     /** Throws a problem that names the rows at fault, if any is. */
     List<Planned> check(List<Row> rows, String consequence) {
-        shards.catchUp();
+        shards.catchUpOrRefuse();
         List<Planned> planned = new ArrayList<>();
         var faults = new Faults();
         Map<String, Integer> rowById = new HashMap<>();

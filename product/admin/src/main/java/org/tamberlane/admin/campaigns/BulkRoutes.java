@@ -56,7 +56,8 @@ public final class BulkRoutes {
     /** A file stays in memory until it is committed: as text, at up to two bytes a character, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
         InputStream body = call.body(CampaignFile.MAX_MIB);
-        shards.requireMajority();
+        // Before the file is read, so that a refusal is quick.
+        shards.catchUpOrRefuse();
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
         call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
         write(call, body, new BulkPlan(shards, mode, call.ticket()::take));

@@ -34,7 +34,7 @@ class WinCursorTest {
         }
 
         @Override
-        public void requireMajority() {}
+        public void catchUpOrRefuse() {}
 
         @Override
         public boolean hearsLeader() {

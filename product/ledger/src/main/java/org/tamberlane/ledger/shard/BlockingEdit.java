@@ -46,13 +46,6 @@ final class BlockingEdit implements Shard.HeldEdit {
         next();
     }
 
-    /** Returns when the edit has done all that was asked of it. */
-    void await() {
-        while (next() != Step.PROCEED) {
-            pause();
-        }
-    }
-
     @Override
     public Result submit(Command command) {
         byte[] entry = books.encode(List.of(command));
@@ -78,7 +71,9 @@ final class BlockingEdit implements Shard.HeldEdit {
     @Override
     public void finish() {
         close();
-        await();
+        while (next() != Step.PROCEED) {
+            pause();
+        }
     }
 
     @Override

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.HoldPlan;
@@ -90,9 +94,18 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public void requireMajority() {
+    public void catchUpOrRefuse() {
         try (BlockingEdit edit = begin(EditScope.NOTHING)) {
-            edit.await();
+            catchUp(() -> {
+                edit.checkMajority();
+                if (!hearsLeader()) {
+                    // It commits once any replica has a leader, which tells an election from a broken link.
+                    var _ = edit.submit(new Command.Edit(self, List.of(CampaignWrite.read(""))));
+                    if (!hearsLeader()) {
+                        throw new UnavailableException("shard " + books.shard() + ": this node can't reach the leader");
+                    }
+                }
+            });
         }
     }
 
@@ -121,9 +134,16 @@ public final class HostedShard implements Shard {
 
     @Override
     public void catchUp() {
+        catchUp(() -> {});
+    }
+
+    private void catchUp(Runnable whileWaiting) {
         patiently(() -> {
             try {
-                log.awaitCurrent().get();
+                Future<Void> current = log.awaitCurrent();
+                do {
+                    whileWaiting.run();
+                } while (!endsSoon(current));
             } catch (ExecutionException e) {
                 throw new IOException(whyNotReady().orElse("no leader confirmed the read"), e);
             }
@@ -212,6 +232,15 @@ public final class HostedShard implements Shard {
                         yield log.isReplaying() ? "this replica is replaying its log" : null;
                     }
                 });
+    }
+
+    private static boolean endsSoon(Future<?> future) throws ExecutionException, InterruptedException {
+        try {
+            future.get(RETRY.toMillis(), TimeUnit.MILLISECONDS);
+            return true;
+        } catch (TimeoutException e) {
+            return false;
+        }
     }
 
     private String leaderName() throws IOException {
