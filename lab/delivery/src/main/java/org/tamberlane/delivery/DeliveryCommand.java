@@ -36,7 +36,8 @@ public final class DeliveryCommand implements Subcommand, Runnable {
     @Option(
             names = "--seconds",
             defaultValue = "600",
-            description = "How long MIXED, FIELD, SCARCE and LOST_REGION run. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "How long MIXED, FIELD, SCARCE, LOST_REGION, EDITS and COLD_START run. Default: ${DEFAULT-VALUE}.")
     int seconds;
 
     @Option(names = "--seed", defaultValue = "1")

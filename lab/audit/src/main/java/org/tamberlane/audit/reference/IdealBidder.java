@@ -69,6 +69,15 @@ public final class IdealBidder {
         return expected > prices[place] + pace.plannedNanoUsd(budgets[place], now);
     }
 
+    /** How far so much spend is ahead of the campaign's plan, as a share of its budget. Zero if it is not paced. */
+    public double lead(int place, long spendNanoUsd, long now) {
+        Pace pace = paces[place];
+        return pace == null || budgets[place] <= 0
+                ? 0
+                : ((double) spendNanoUsd - Math.max(0, pace.plannedNanoUsd(budgets[place], now)))
+                        / (double) budgets[place];
+    }
+
     public void bid(int place, Workload workload, Request request, int slot, long now) {
         long price = prices[place];
         Outcome outcome = workload.outcome(request, slot, price);

@@ -13,7 +13,7 @@ public final class Line {
     public static final long DOLLAR = 1_000_000_000L;
 
     public final String kind;
-    public final long priceNanoUsd;
+    public long priceNanoUsd;
     public long budgetNanoUsd;
     public Campaign.Pacing pacing = Campaign.Pacing.ASAP;
     public long totalNanoUsd = 1_000_000_000 * DOLLAR;
@@ -25,6 +25,8 @@ public final class Line {
 
     /** What a win pays, as a share of its bid. */
     public double priceShare = 1;
+
+    public double meanNoticeMillis = 2_500;
 
     /** The only region in which it matches, or -1 for all. */
     public int region = -1;

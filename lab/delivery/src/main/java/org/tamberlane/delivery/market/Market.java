@@ -31,7 +31,6 @@ public final class Market {
     public static final long STEP_MILLIS = 10;
 
     private static final int MOST_CAMPAIGNS = 50_000;
-    private static final double MEAN_NOTICE_MILLIS = 2_500;
 
     public final World world;
     public final LeaseTraffic traffic = new LeaseTraffic();
@@ -122,6 +121,13 @@ public final class Market {
         return line.plan;
     }
 
+    /** Today's, as the admin API gives it now. */
+    public Plan publishedPlan(Line line) {
+        return new Plan(
+                new BiddingHours(BiddingHours.Schedule.of(book(line))),
+                Plan.Basis.of(book(line), shard().books().state().timeline()));
+    }
+
     private ShardLog shard() {
         return world.shards().getFirst();
     }
@@ -145,7 +151,7 @@ public final class Market {
     /** Offers one match now, beside those that come at random. */
     public void match(Line line, BidderNode bidder) {
         boolean wins = random.nextDouble() < line.winShare;
-        long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * MEAN_NOTICE_MILLIS)) : 0;
+        long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * line.meanNoticeMillis)) : 0;
         long cost = wins ? Math.round((double) line.priceNanoUsd * line.priceShare) : 0;
         line.matches++;
         line.matchesByRegion[bidder.region()]++;
@@ -158,12 +164,14 @@ public final class Market {
         Bid bid = bidder.bid(line.id);
         if (bid != null) {
             line.bids++;
-            line.spendNanoUsd += cost;
+            // Just after an edit, a bid may still have the old price.
+            long paid = wins ? Math.round((double) bid.reservedNanoUsd() * line.priceShare) : 0;
+            line.spendNanoUsd += paid;
             line.bidsByRegion[bidder.region()]++;
             line.bidsByLease[(int) (bid.brokerLease() % line.bidsByLease.length)]++;
             if (wins) {
                 world.scheduler()
-                        .after(noticeMillis, () -> bidder.take(new Notice(Notice.Kind.WIN, bid, cost, 0), _ -> {}));
+                        .after(noticeMillis, () -> bidder.take(new Notice(Notice.Kind.WIN, bid, paid, 0), _ -> {}));
             }
         }
     }

@@ -1,0 +1,212 @@
+package org.tamberlane.delivery.cases;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.delivery.market.Line;
+import org.tamberlane.delivery.market.Market;
+import org.tamberlane.simulator.world.BidderNode;
+
+/** What could bend a paced campaign away from its plan: edits, crashes, quiet spells and cheap wins. */
+final class PlanCases {
+    private static final long CENT = Line.DOLLAR / 100;
+    private static final long CPM_CENT = CENT / 1_000;
+
+    /** Changes a campaign for the nth time. */
+    private record Habit(String name, long cpmCents, int everySeconds, ObjIntConsumer<Line> edit) {}
+
+    private static final List<Habit> HABITS = List.of(
+            new Habit("price every 10 s", 250, 10, (line, n) -> line.priceNanoUsd += upOrDown(n) * CPM_CENT),
+            new Habit("budget every 10 s", 250, 10, (line, n) -> line.budgetNanoUsd += upOrDown(n) * CENT),
+            new Habit("price every second at $20", 2_000, 1, (line, n) -> line.priceNanoUsd += upOrDown(n) * CPM_CENT),
+            new Habit("budget every second at $20", 2_000, 1, (line, n) -> line.budgetNanoUsd += upOrDown(n) * CENT),
+            new Habit("paused and resumed every 5 s", 250, 5, (line, _) -> line.paused = !line.paused),
+            new Habit("budget halved and restored every 5 s", 250, 5, (line, n) -> {
+                line.budgetNanoUsd += upOrDown(n + 1) * 50 * Line.DOLLAR;
+            }));
+
+    /** Follows how far a campaign strays from a plan, and its longest wait between bids. */
+    private static final class Watch {
+        final Line line;
+        double ahead;
+        double behind;
+        int longestPause;
+        private int pause;
+        private long bids;
+
+        Watch(Line line) {
+            this.line = line;
+        }
+
+        void afterSecond(double plannedNanoUsd) {
+            double lead = ((double) line.spendNanoUsd - plannedNanoUsd) / (double) line.budgetNanoUsd;
+            ahead = Math.max(ahead, lead);
+            behind = Math.max(behind, -lead);
+            boolean isSpent = (double) line.spendNanoUsd > 0.98 * (double) line.budgetNanoUsd;
+            pause = line.bids > bids || isSpent ? 0 : pause + 1;
+            longestPause = Math.max(longestPause, pause);
+            bids = line.bids;
+        }
+
+        void report(Figures figures) {
+            figures.putPercent("furthest ahead, " + line.kind, ahead);
+            figures.putPercent("furthest behind, " + line.kind, behind);
+            figures.put("longest pause in seconds, " + line.kind, longestPause);
+        }
+    }
+
+    private PlanCases() {}
+
+    /** Each $100 campaign wins every bid, and has a twin that nobody edits. */
+    static void edits(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> edited = HABITS.stream()
+                .map(habit -> winner(habit.name, 100, habit.cpmCents, 300))
+                .toList();
+        List<Line> twins = HABITS.stream()
+                .map(habit -> winner("twin", 100, habit.cpmCents, 300))
+                .toList();
+        market.write(edited);
+        market.write(twins);
+        long[] ahead = new long[HABITS.size()];
+        for (int second = 1; second <= size.seconds(); second++) {
+            market.run(1_000);
+            for (int i = 0; i < HABITS.size(); i++) {
+                ahead[i] = Math.max(ahead[i], edited.get(i).spendNanoUsd - twins.get(i).spendNanoUsd);
+                if (second % HABITS.get(i).everySeconds == 0) {
+                    HABITS.get(i).edit.accept(edited.get(i), second / HABITS.get(i).everySeconds);
+                    market.write(List.of(edited.get(i)));
+                }
+            }
+        }
+        for (int i = 0; i < HABITS.size(); i++) {
+            figures.putPercent("furthest ahead of its twin, " + HABITS.get(i).name, ahead[i], 100 * Line.DOLLAR);
+            figures.putPercent(
+                    "spent against its twin, " + HABITS.get(i).name,
+                    edited.get(i).spendNanoUsd,
+                    twins.get(i).spendNanoUsd);
+        }
+    }
+
+    /** $100 campaigns with far more matches than money, from their creation. The leader dies twice a minute. */
+    static void coldStart(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = new ArrayList<>();
+        for (int matches : new int[] {30, 300, 3_000}) {
+            for (int percent : new int[] {100, 10}) {
+                Line line = winner("%,d matches a second, %d%% won".formatted(matches, percent), 100, 250, matches);
+                line.winShare = percent / 100.0;
+                lines.add(line);
+            }
+        }
+        lines.add(winner("300 matches a second at $20", 100, 2_000, 300));
+        lines.add(winner("300 matches a second, notices after 20 s", 100, 250, 300));
+        lines.getLast().meanNoticeMillis = 20_000;
+        market.write(lines);
+        Line late = winner("300 matches a second from the tenth second", 100, 250, 0);
+        market.write(List.of(late));
+        List<Watch> watches = market.lines.stream().map(Watch::new).toList();
+        for (int second = 1; second <= size.seconds(); second++) {
+            market.run(1_000);
+            late.matchesPerSecond = second < 10 ? 0 : 300;
+            if (second % 30 == 0) {
+                market.changeLeader();
+            }
+            for (Watch watch : watches) {
+                watch.afterSecond((double) market.plan(watch.line).plannedNanoUsd(market.world.wallMillis()));
+            }
+        }
+        watches.forEach(watch -> watch.report(figures));
+    }
+
+    /** Half of the bidders die, with the money that stood ready for an idle $100 campaign. */
+    static void lostBidders(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        Line line = winner("idle", 100, 250, 0);
+        market.write(List.of(line));
+        market.run(60_000);
+        List<BidderNode> bidders = market.world.bidders();
+        for (int i = 0; i < bidders.size(); i += 2) {
+            bidders.get(i).crash();
+        }
+        long evening = Instant.parse(SteadyCases.NOON).toEpochMilli() + 6 * 3_600_000;
+        long before = market.publishedPlan(line).plannedNanoUsd(evening);
+        long least = Long.MAX_VALUE;
+        long moved = 0;
+        for (int second = 0; second < 400; second++) {
+            market.run(1_000);
+            least = Math.min(least, market.publishedPlan(line).plannedNanoUsd(Long.MAX_VALUE));
+            moved = Math.max(moved, Math.abs(market.publishedPlan(line).plannedNanoUsd(evening) - before));
+        }
+        figures.putPercent("least planned for the day", least, line.budgetNanoUsd);
+        figures.putPercent("furthest that the plan for 18:00 moved", moved, line.budgetNanoUsd);
+    }
+
+    /** Twelve-minute flights of $10 that find no match until late. Their plan is a straight line from then on. */
+    static void lateMatches(Case.Size size, Figures figures) {
+        int seconds = 720;
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Integer> firstSeconds = new ArrayList<>();
+        for (int quarters : new int[] {2, 1}) {
+            for (int percent : new int[] {100, 50}) {
+                String name = "%s, paying %d%%".formatted(quarters == 2 ? "second half" : "last quarter", percent);
+                market.write(List.of(flight(market, name, seconds, percent, 0)));
+                firstSeconds.add(seconds - seconds * quarters / 4);
+            }
+        }
+        followStraightLines(market, seconds, firstSeconds, 300, figures);
+    }
+
+    /** Three-minute flights of $10 that win every bid at a tenth of its price. */
+    static void cheapWins(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        for (int millis : new int[] {50, 2_500}) {
+            Line line = flight(market, "notices after %,d ms".formatted(millis), 180, 10, 0);
+            line.meanNoticeMillis = millis;
+            market.write(List.of(line));
+        }
+        followStraightLines(market, 180, List.of(0, 0), 1_500, figures);
+    }
+
+    private static void followStraightLines(
+            Market market, int seconds, List<Integer> firstSeconds, double matchesPerSecond, Figures figures) {
+        List<Watch> watches = market.lines.stream().map(Watch::new).toList();
+        for (int second = 0; second < seconds; second++) {
+            for (Line line : market.lines) {
+                line.matchesPerSecond = second >= firstSeconds.get(line.number()) ? matchesPerSecond : 0;
+            }
+            market.run(1_000);
+            for (Watch watch : watches) {
+                int first = firstSeconds.get(watch.line.number());
+                if (second >= first) {
+                    watch.afterSecond((double) watch.line.budgetNanoUsd * (second + 1 - first) / (seconds - first));
+                }
+            }
+        }
+        for (Watch watch : watches) {
+            watch.report(figures);
+            figures.putPercent(
+                    "budget delivered, " + watch.line.kind, watch.line.spendNanoUsd, watch.line.budgetNanoUsd);
+        }
+    }
+
+    private static Line flight(Market market, String name, int seconds, int pricePercent, double matchesPerSecond) {
+        Line line = winner(name, 10, 250, matchesPerSecond);
+        line.priceShare = pricePercent / 100.0;
+        line.end = Instant.ofEpochMilli(market.world.wallMillis()).plusSeconds(seconds);
+        return line;
+    }
+
+    private static Line winner(String name, long dollars, long cpmCents, double matchesPerSecond) {
+        var line = new Line(name, dollars, cpmCents, matchesPerSecond);
+        line.pacing = Campaign.Pacing.EVEN;
+        line.winShare = 1;
+        return line;
+    }
+
+    private static int upOrDown(int n) {
+        return n % 2 == 1 ? 1 : -1;
+    }
+}
