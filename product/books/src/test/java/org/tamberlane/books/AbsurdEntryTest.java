@@ -20,6 +20,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
@@ -134,6 +135,8 @@ class AbsurdEntryTest {
                 new Command.Renew("broker", renewal, List.of(new Allotment(0, 1, 8 * Story.DOLLAR, Long.MAX_VALUE))),
                 new Command.MarkScarce(0, 1, true),
                 new Command.SetStanding(0, 1, 12),
+                new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5)),
+                new Command.Recall(0, 1),
                 new Command.Keep(claims),
                 new Command.Edit("admin", List.of(new CampaignWrite(IN_TOKYO, -1))),
                 new Command.Edit("admin", List.of(new CampaignWrite(Story.campaign(1), -1))),

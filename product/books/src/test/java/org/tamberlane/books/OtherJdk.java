@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.pacing.BiddingHours;
+import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.books.state.CampaignBook;
 
@@ -45,9 +46,10 @@ public final class OtherJdk {
             books = Books.read(new ByteArrayInputStream(snapshot.toByteArray()));
             history.append(HexFormat.of().formatHex(snapshot.toByteArray()));
             for (CampaignBook book : books.state().campaigns()) {
-                history.append(new Plan(
+                history.append(Plan.fromOpening(
+                                DayMoney.of(book, books.state().timeline()),
                                 new BiddingHours(BiddingHours.Schedule.of(book)),
-                                Plan.Basis.of(book, books.state().timeline()))
+                                null)
                         .shareSpentBy(books.reports().wallMillis()));
             }
         }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.Plan;
-import org.tamberlane.books.pacing.Results;
+import org.tamberlane.books.pacing.WinRates;
 
 class PlanTest {
     private static final long DAY = 86_400_000;
@@ -49,7 +49,8 @@ class PlanTest {
             double won = Math.min(1, Math.exp(random.nextDouble(-6, 0.5)));
             var hours =
                     new BiddingHours(new BiddingHours.Schedule(MONDAY, end, end, ZoneOffset.UTC.getRules(), List.of()));
-            var plan = new Plan(hours, new Plan.Basis(from, 0, DOLLAR, Long.MAX_VALUE, new Results(won, 1), 300_000));
+            var plan = new Plan(
+                    hours, new Plan.Basis(from, 0, DOLLAR, Long.MAX_VALUE, new WinRates(won, 1, 2_000), 300_000));
             double before = 0;
             for (long time = from; time <= end; time += (end - from) / 200) {
                 double spent = plan.shareSpentBy(time);
@@ -74,6 +75,6 @@ class PlanTest {
                 MONDAY, MONDAY + DAY, MONDAY + days * DAY, ZoneOffset.UTC.getRules(), hoursOfWeek);
         return new Plan(
                 new BiddingHours(schedule),
-                new Plan.Basis(MONDAY, 0, 500 * DOLLAR, totalNanoUsd, new Results(won, 1), 300_000));
+                new Plan.Basis(MONDAY, 0, 500 * DOLLAR, totalNanoUsd, new WinRates(won, 1, 2_000), 300_000));
     }
 }

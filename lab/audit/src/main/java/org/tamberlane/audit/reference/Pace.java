@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.Plan;
-import org.tamberlane.books.pacing.Results;
+import org.tamberlane.books.pacing.WinRates;
 
 /**
  * What one paced campaign may have spent since a run's start: the product's published plan, for the results that the
@@ -16,6 +16,7 @@ import org.tamberlane.books.pacing.Results;
 final class Pace {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long REPLAN_MILLIS = 1_000;
+    private static final double NOTICE_MILLIS = 2_000;
 
     private final Terms campaign;
     private final long fromMillis;
@@ -63,7 +64,8 @@ final class Pace {
             return (double) budgetNanoUsd * (double) (millis - fromMillis) / (double) (endMillis - fromMillis);
         }
         if (plan == null || millis >= replanMillis) {
-            var results = new Results((double) noticed / (double) bids, Math.min(1, chargedBids / (double) noticed));
+            var results = new WinRates(
+                    (double) noticed / (double) bids, Math.min(1, chargedBids / (double) noticed), NOTICE_MILLIS);
             plan = new Plan(
                     hours, new Plan.Basis(fromMillis, 0, budgetNanoUsd, campaign.totalBudget(), results, windowMillis));
             replanMillis = millis + REPLAN_MILLIS;

@@ -31,7 +31,7 @@ final class PacingCases {
         flights(size, "2027-03-01T00:00:00Z", Duration.ofHours(24).minusSeconds(10), 50, figures);
     }
 
-    /** No traffic for half an hour, from an hour after the start. Every five minutes that end in the next hour count. */
+    /** No traffic for half an hour, from an hour after the start. The next hour is judged against a plan that spreads what is left. */
     static void outage(Case.Size size, Figures figures) {
         var market = new Market(size.bidders(), "2027-03-01T00:00:00Z", size.seed());
         List<Line> lines = new ArrayList<>();
@@ -47,23 +47,15 @@ final class PacingCases {
         market.write(lines);
         market.run(3_600_000);
         market.rest(1_800_000);
-        long[][] spend = new long[lines.size()][3_600];
-        double[] fastest = new double[lines.size()];
+        List<Plan> plans = lines.stream().map(market::planFromNow).toList();
+        List<Watch> watches = lines.stream().map(Watch::new).toList();
         for (int second = 0; second < 3_600; second++) {
-            long now = market.world.wallMillis();
-            for (Line line : lines) {
-                int i = line.number();
-                Plan plan = market.plan(line);
-                spend[i][second] = line.spendNanoUsd;
-                long spent = line.spendNanoUsd - spend[i][Math.max(0, second - FIVE_MINUTES)];
-                long planned = plan.plannedNanoUsd(now) - plan.plannedNanoUsd(now - FIVE_MINUTES * 1_000L);
-                fastest[i] = Math.max(fastest[i], (double) spent / (double) planned);
-            }
             market.run(1_000);
+            for (Watch watch : watches) {
+                watch.afterSecond((double) plans.get(watch.line.number()).plannedNanoUsd(market.world.wallMillis()));
+            }
         }
-        for (Line line : lines) {
-            figures.putPercent("fastest 5 minutes against the plan, " + line.kind, fastest[line.number()]);
-        }
+        watches.forEach(watch -> watch.report(figures));
     }
 
     /** $30 from 23:40 to 00:20, with $25 a day at most. One campaign finds no match before midnight. */

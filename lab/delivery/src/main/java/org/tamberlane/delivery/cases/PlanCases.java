@@ -4,7 +4,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.json.Json;
 import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
 import org.tamberlane.simulator.world.BidderNode;
@@ -24,38 +26,8 @@ final class PlanCases {
             new Habit("budget every second at $20", 2_000, 1, (line, n) -> line.budgetNanoUsd += upOrDown(n) * CENT),
             new Habit("paused and resumed every 5 s", 250, 5, (line, _) -> line.paused = !line.paused),
             new Habit("budget halved and restored every 5 s", 250, 5, (line, n) -> {
-                line.budgetNanoUsd += upOrDown(n + 1) * 50 * Line.DOLLAR;
+                line.budgetNanoUsd += upOrDown(n + 1) * 50L * Line.DOLLAR;
             }));
-
-    /** Follows how far a campaign strays from a plan, and its longest wait between bids. */
-    private static final class Watch {
-        final Line line;
-        double ahead;
-        double behind;
-        int longestPause;
-        private int pause;
-        private long bids;
-
-        Watch(Line line) {
-            this.line = line;
-        }
-
-        void afterSecond(double plannedNanoUsd) {
-            double lead = ((double) line.spendNanoUsd - plannedNanoUsd) / (double) line.budgetNanoUsd;
-            ahead = Math.max(ahead, lead);
-            behind = Math.max(behind, -lead);
-            boolean isSpent = (double) line.spendNanoUsd > 0.98 * (double) line.budgetNanoUsd;
-            pause = line.bids > bids || isSpent ? 0 : pause + 1;
-            longestPause = Math.max(longestPause, pause);
-            bids = line.bids;
-        }
-
-        void report(Figures figures) {
-            figures.putPercent("furthest ahead, " + line.kind, ahead);
-            figures.putPercent("furthest behind, " + line.kind, behind);
-            figures.put("longest pause in seconds, " + line.kind, longestPause);
-        }
-    }
 
     private PlanCases() {}
 
@@ -102,8 +74,8 @@ final class PlanCases {
             }
         }
         lines.add(winner("300 matches a second at $20", 100, 2_000, 300));
-        lines.add(winner("300 matches a second, notices after 20 s", 100, 250, 300));
-        lines.getLast().meanNoticeMillis = 20_000;
+        lines.add(winner("300 matches a second, notices after 10 s", 100, 250, 300));
+        lines.getLast().meanNoticeMillis = 10_000;
         market.write(lines);
         Line late = winner("300 matches a second from the tenth second", 100, 250, 0);
         market.write(List.of(late));
@@ -121,27 +93,64 @@ final class PlanCases {
         watches.forEach(watch -> watch.report(figures));
     }
 
-    /** Half of the bidders die, with the money that stood ready for an idle $100 campaign. */
+    /** Half of the bidders die, with the money that stood ready for $100 campaigns that have few matches or none. */
     static void lostBidders(Case.Size size, Figures figures) {
         var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
-        Line line = winner("idle", 100, 250, 0);
-        market.write(List.of(line));
+        List<Line> lines = List.of(winner("idle", 100, 250, 0), winner("a match in 20 s", 100, 250, 0.05));
+        market.write(lines);
         market.run(60_000);
         List<BidderNode> bidders = market.world.bidders();
         for (int i = 0; i < bidders.size(); i += 2) {
             bidders.get(i).crash();
         }
         long evening = Instant.parse(SteadyCases.NOON).toEpochMilli() + 6 * 3_600_000;
-        long before = market.publishedPlan(line).plannedNanoUsd(evening);
-        long least = Long.MAX_VALUE;
-        long moved = 0;
+        List<Plan> before = lines.stream().map(market::publishedPlan).toList();
+        long[] moved = new long[lines.size()];
         for (int second = 0; second < 400; second++) {
             market.run(1_000);
-            least = Math.min(least, market.publishedPlan(line).plannedNanoUsd(Long.MAX_VALUE));
-            moved = Math.max(moved, Math.abs(market.publishedPlan(line).plannedNanoUsd(evening) - before));
+            for (Line line : lines) {
+                int i = line.number();
+                for (long time : new long[] {evening, Long.MAX_VALUE}) {
+                    long planned = market.publishedPlan(line).plannedNanoUsd(time);
+                    moved[i] =
+                            Math.max(moved[i], Math.abs(planned - before.get(i).plannedNanoUsd(time)));
+                }
+            }
         }
-        figures.putPercent("least planned for the day", least, line.budgetNanoUsd);
-        figures.putPercent("furthest that the plan for 18:00 moved", moved, line.budgetNanoUsd);
+        for (Line line : lines) {
+            figures.putPercent("furthest that the plan moved, " + line.kind, moved[line.number()], line.budgetNanoUsd);
+        }
+    }
+
+    /** A campaign is resumed while a crowd in the leader's region matches it. */
+    static void resumedInCrowd(Case.Size size, Figures figures) {
+        for (Campaign.Pacing pacing : List.of(Campaign.Pacing.EVEN, Campaign.Pacing.ASAP)) {
+            var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+            Line line = winner("", 1_000, 250, 0);
+            line.pacing = pacing;
+            line.region = 0;
+            market.write(List.of(line));
+            long slowest = 0;
+            for (int round = 0; round < 10; round++) {
+                market.run(3_000 + Market.STEP_MILLIS * market.random.nextInt(10));
+                line.paused = true;
+                market.write(List.of(line));
+                market.run(5_000);
+                line.paused = false;
+                line.matchesPerSecond = 500;
+                market.write(List.of(line));
+                while (!market.book(line).listing().open()) {
+                    market.run(Market.STEP_MILLIS);
+                }
+                long start = market.millis();
+                for (long bids = line.bids; line.bids == bids && market.millis() - start < 10_000; ) {
+                    market.run(Market.STEP_MILLIS);
+                }
+                slowest = Math.max(slowest, market.millis() - start);
+                line.matchesPerSecond = 0;
+            }
+            figures.put("ms from the commit to the first bid, slowest of ten, " + Json.name(pacing), slowest);
+        }
     }
 
     /** Twelve-minute flights of $10 that find no match until late. Their plan is a straight line from then on. */

@@ -9,8 +9,9 @@ import org.tamberlane.audit.reference.CentralCounter;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.pacing.BiddingHours;
+import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.pacing.Plan;
-import org.tamberlane.books.pacing.Results;
+import org.tamberlane.books.pacing.WinRates;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
@@ -112,10 +113,8 @@ public final class Market {
     /** Today's, as it would be if the campaign's true results were known from the start. */
     public Plan plan(Line line) {
         if (line.plan == null) {
-            Plan.Basis basis = Plan.Basis.of(book(line), shard().books().state().timeline());
-            line.plan = new Plan(
-                    new BiddingHours(BiddingHours.Schedule.of(book(line))),
-                    basis.with(new Results(line.winShare, line.priceShare)));
+            DayMoney money = money(line);
+            line.plan = truePlan(line, money.openedMillis(), money.chargedWhenOpened());
             line.referenceBidsAtStart = line.referenceBids;
         }
         return line.plan;
@@ -123,9 +122,32 @@ public final class Market {
 
     /** Today's, as the admin API gives it now. */
     public Plan publishedPlan(Line line) {
+        DayMoney money = money(line);
+        var hours = new BiddingHours(BiddingHours.Schedule.of(book(line)));
+        return Plan.fromOpening(money, hours, book(line).today().planMark());
+    }
+
+    /** As {@link #plan}, for what is left now. */
+    public Plan planFromNow(Line line) {
+        return truePlan(line, world.wallMillis(), money(line).charged());
+    }
+
+    private Plan truePlan(Line line, long fromMillis, long charged) {
+        DayMoney money = money(line);
+        var rates = new WinRates(line.winShare, line.priceShare, line.meanNoticeMillis);
         return new Plan(
                 new BiddingHours(BiddingHours.Schedule.of(book(line))),
-                Plan.Basis.of(book(line), shard().books().state().timeline()));
+                new Plan.Basis(
+                        fromMillis,
+                        charged,
+                        money.budget() - charged,
+                        money.total() - charged,
+                        rates,
+                        money.winWindowMillis()));
+    }
+
+    private DayMoney money(Line line) {
+        return DayMoney.of(book(line), shard().books().state().timeline());
     }
 
     private ShardLog shard() {

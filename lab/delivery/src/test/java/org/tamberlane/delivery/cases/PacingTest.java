@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The pacing targets, on a fleet small enough to be quick. All time here is virtual. */
 class PacingTest {
     private static final Case.Size SIZE = new Case.Size(12, 20, 600, 7);
+    private static final Case.Size SHORT = new Case.Size(12, 20, 180, 7);
 
     @Test
     void aShortFlightKeepsToItsPlanFromAColdStartAndUnderANewLeader() {
@@ -21,10 +24,57 @@ class PacingTest {
     }
 
     @Test
-    void itDoesNotRushAfterAnOutage() {
-        assertThat(named(Case.OUTAGE.run(SIZE), "fastest"))
-                .hasSize(9)
-                .allMatch(percent -> percent > 100 && percent <= 125);
+    void afterAnOutageItSpreadsWhatIsLeft() {
+        Figures figures = Case.OUTAGE.run(SIZE);
+        assertThat(named(figures, "furthest")).hasSize(18).allMatch(percent -> percent <= 1.5);
+    }
+
+    @Test
+    void noSeriesOfEditsPutsACampaignAheadOfItsTwin() {
+        Figures figures = Case.EDITS.run(SHORT);
+        assertThat(named(figures, "furthest ahead")).hasSize(6).allMatch(percent -> percent <= 1.5);
+        assertThat(named(figures, "spent against its twin, price")).hasSize(2).allMatch(percent -> percent >= 90);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 300, 1.5", "600, 90, 5"})
+    void aCampaignKeepsToItsPlanFromTheStartWhileLeadersDie(int bidders, int seconds, double mostPercent) {
+        Figures figures = Case.COLD_START.run(new Case.Size(bidders, 20, seconds, 7));
+        assertThat(named(figures, "furthest")).hasSize(18).allMatch(percent -> percent <= mostPercent);
+        assertThat(named(figures, "longest pause")).hasSize(9).allMatch(pause -> pause < 60);
+    }
+
+    /** A plan gives up 0.4% as soon as any bid is really lost. */
+    @Test
+    void deadBiddersDoNotMoveThePlan() {
+        assertThat(named(Case.LOST_BIDDERS.run(SIZE), "furthest")).hasSize(2).allMatch(percent -> percent <= 0.5);
+    }
+
+    @Test
+    void aFlightThatFindsMatchesLateSpreadsItsBudgetOverTheRest() {
+        Figures figures = Case.LATE_MATCHES.run(SIZE);
+        assertThat(named(figures, "budget delivered")).hasSize(4).allMatch(percent -> percent >= 98);
+        assertThat(named(figures, "furthest")).hasSize(8).allMatch(percent -> percent <= 10);
+        assertThat(named(figures, "longest pause")).hasSize(4).allMatch(pause -> pause <= 15);
+    }
+
+    @Test
+    void cheapWinsWithPromptNoticesFollowAStraightLine() {
+        assertThat(Case.CHEAP_WINS.run(SIZE).byName())
+                .hasEntrySatisfying(
+                        "furthest ahead, notices after 50 ms, %",
+                        it -> assertThat(it).isLessThan(10))
+                .hasEntrySatisfying(
+                        "furthest behind, notices after 50 ms, %",
+                        it -> assertThat(it).isLessThan(10))
+                .hasEntrySatisfying(
+                        "budget delivered, notices after 50 ms, %",
+                        it -> assertThat(it).isGreaterThan(98));
+    }
+
+    @Test
+    void aCampaignThatIsResumedInACrowdBidsAtOnce() {
+        assertThat(named(Case.RESUMED_IN_CROWD.run(SIZE), "ms")).hasSize(2).allMatch(millis -> millis <= 300);
     }
 
     /** The hour before midnight typically has 54% of the two hours' traffic, and the daily budget is 83% of the total. */

@@ -82,12 +82,12 @@ public record DeliveryRoutes(
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
         ArrayNode points = json.putArray("plan");
-        long from = situation.planBasis().fromMillis();
+        long from = situation.money().openedMillis();
         long to = situation.allHours().endMillis();
         if (situation.campaign().pacing() != Campaign.Pacing.ASAP && from < to) {
             var hours = new BiddingHours(
                     HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed())));
-            var plan = new Plan(hours, situation.planBasis());
+            Plan plan = Plan.fromOpening(situation.money(), hours, situation.planMark());
             LongFunction<String> planned = millis -> Money.format(plan.plannedNanoUsd(millis));
             json.put("planned", planned.apply(situation.wallMillis()));
             for (int step = 0; step <= PLAN_STEPS; step++) {

@@ -1,9 +1,11 @@
 package org.tamberlane.admin.delivery;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.BiddingHours;
-import org.tamberlane.books.pacing.Plan;
+import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;
@@ -15,7 +17,8 @@ record Situation(
         PackedCampaign packed,
         Standing standing,
         BiddingHours.Schedule allHours,
-        Plan.Basis planBasis,
+        DayMoney money,
+        @Nullable PlanMark planMark,
         String zoneEdition,
         Stops stops,
         long wallMillis) {
@@ -29,7 +32,8 @@ record Situation(
                 book.packed(),
                 books.reports().standing(id).orElseThrow(),
                 BiddingHours.Schedule.ofAllHours(book),
-                Plan.Basis.of(book, books.state().timeline()),
+                DayMoney.of(book, books.state().timeline()),
+                book.today().planMark(),
                 book.zone().edition(),
                 books.reports().stops(),
                 books.reports().wallMillis()));

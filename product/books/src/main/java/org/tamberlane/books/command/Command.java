@@ -52,6 +52,12 @@ public sealed interface Command {
     /** The pacer tells holders how many bids to keep ready. It moves no money either. */
     record SetStanding(int campaign, int generation, int bids) implements Command {}
 
+    /** The pacer notes where a day's plan stands, for the next leader and for readers. */
+    record MarkPlan(int campaign, int epochDay, PlanMark mark) implements Command {}
+
+    /** The pacer calls back all of a generation's money that is not yet bid, as a cut does. */
+    record Recall(int campaign, int generation) implements Command {}
+
     /**
      * Records wins and final losses. The receipts go to {@code peer}.
      *

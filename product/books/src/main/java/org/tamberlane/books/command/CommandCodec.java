@@ -35,7 +35,9 @@ public final class CommandCodec {
         LEARN_ZONES,
         UPGRADE,
         KEEP,
-        SET_STANDING
+        SET_STANDING,
+        MARK_PLAN,
+        RECALL
     }
 
     private static final Type[] TYPES = Type.values();
@@ -109,6 +111,13 @@ public final class CommandCodec {
                         .number(standing.campaign())
                         .number(standing.generation())
                         .number(standing.bids());
+            case Command.MarkPlan plan ->
+                out.choice(Type.MARK_PLAN)
+                        .number(plan.campaign())
+                        .number(plan.epochDay())
+                        .record(plan.mark(), PlanMark::write);
+            case Command.Recall recall ->
+                out.choice(Type.RECALL).number(recall.campaign()).number(recall.generation());
             case Command.Switch flip ->
                 out.choice(Type.SWITCH)
                         .choice(flip.scope())
@@ -145,6 +154,8 @@ public final class CommandCodec {
 
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
             case SET_STANDING -> new Command.SetStanding(in.index(), in.index(), in.index());
+            case MARK_PLAN -> new Command.MarkPlan(in.index(), in.index(), in.record(PlanMark::read));
+            case RECALL -> new Command.Recall(in.index(), in.index());
             case SWITCH ->
                 new Command.Switch(in.choice(Command.Switch.Scope.values()), in.text(), in.flag(), readKey(in));
             case RESTORE -> new Command.Restore(in.amount(), in.more() ? in.amount() : 0);

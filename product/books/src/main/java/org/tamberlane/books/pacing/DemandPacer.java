@@ -49,8 +49,9 @@ public final class DemandPacer implements Pacer {
 
     private record Turn(CampaignBook book, long dueMillis, Need need, int changeCount) {}
 
-    private final Throttles throttles = new Throttles();
-    private final StandingBids standingBids = new StandingBids(throttles);
+    private final FleetSize fleet = new FleetSize();
+    private final Throttles throttles = new Throttles(fleet);
+    private final StandingBids standingBids = new StandingBids(fleet, throttles);
     private final IntOpenHashSet shortCampaigns = new IntOpenHashSet();
     private final ArrayDeque<Turn> turns = new ArrayDeque<>();
     private final Int2LongOpenHashMap lastShortageMillis = new Int2LongOpenHashMap();
@@ -67,7 +68,7 @@ public final class DemandPacer implements Pacer {
 
     @Override
     public List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal) {
-        standingBids.hear(lease, renewal);
+        fleet.hear(lease, renewal.bidders());
         var shares = sharesByLease.remove(lease.id());
         List<Allotment> allotments = shares == null ? new ArrayList<>() : new ArrayList<>(shares.values());
         for (Report report : renewal.reports()) {
@@ -82,6 +83,12 @@ public final class DemandPacer implements Pacer {
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else {
+                if (account == null) {
+                    // A broker that has nothing to bid with gets its part without waiting for the division.
+                    long part = roomNanoUsd / liveLeases;
+                    allotments.add(allotment(
+                            book, part - part % Math.max(1, book.terms().bidNanoUsd()), roomNanoUsd));
+                }
                 markShort(book, state);
             }
         }
@@ -98,6 +105,7 @@ public final class DemandPacer implements Pacer {
             sweep(state);
         }
         List<Command> marks = new ArrayList<>();
+        fleet.recount(state);
         standingBids.review(state, marks);
         int divisions = 0;
         while (divisions < MOST_DIVISIONS_PER_REVIEW && !turns.isEmpty() && turns.getFirst().dueMillis <= now) {
@@ -118,6 +126,7 @@ public final class DemandPacer implements Pacer {
                 turns.addLast(new Turn(book, now + DIVIDE_MILLIS, need, book.changeCount()));
             }
         }
+        throttles.drainTo(marks);
         return marks;
     }
 

@@ -41,8 +41,9 @@ final class FleetSize {
         return bidders;
     }
 
-    int brokers() {
-        return biddersByLease.size();
+    /** Bidders and brokers. */
+    long holders() {
+        return bidders + biddersByLease.size();
     }
 
     private static boolean isFar(long count, long from) {

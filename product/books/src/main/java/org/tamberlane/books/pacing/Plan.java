@@ -1,8 +1,7 @@
 package org.tamberlane.books.pacing;
 
-import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.Day;
-import org.tamberlane.books.state.Timeline;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.PlanMark;
 
 /**
  * What a paced campaign should have been charged by each time of today. It follows typical traffic, as slowly as it
@@ -16,48 +15,26 @@ public final class Plan {
     private static final long RELEASE_MILLIS = 22_000;
 
     /** A tail never ends, so the plan gives up this share of the money. */
-    private static final double LEFT_SHARE = 0.005;
-
-    /** If the hold must leave more than this share unspent, the tail starts at once. */
-    private static final double ALL_TAIL_SHARE = 0.02;
+    private static final double LEFT_SHARE = 0.004;
 
     private static final int MOST_TAILS_TRIED = 24;
 
     /**
      * @param fromMillis the wall time at which the plan starts
-     * @param chargedNanoUsd what today had been charged by then
-     * @param dailyLeftNanoUsd what was left of the daily budget then
-     * @param totalLeftNanoUsd and of the total budget
+     * @param plannedNanoUsd what today should have been charged by then
+     * @param dailyLeftNanoUsd what can still be spent today
+     * @param totalLeftNanoUsd and over all days
      */
     public record Basis(
             long fromMillis,
-            long chargedNanoUsd,
+            long plannedNanoUsd,
             long dailyLeftNanoUsd,
             long totalLeftNanoUsd,
-            Results results,
-            long winWindowMillis) {
-        public static Basis of(CampaignBook book, Timeline timeline) {
-            Day day = book.today();
-            long charged = day.chargedWhenReplannedNanoUsd();
-            return new Basis(
-                    Math.max(
-                            Math.max(day.startMillis(), day.replannedMillis()),
-                            book.terms().startMillis()),
-                    charged,
-                    day.budgetNanoUsd() - charged,
-                    book.terms().totalNanoUsd()
-                            - Math.max(0, book.lifetimeChargedNanoUsd() - day.chargedNanoUsd() + charged),
-                    Results.today(book, timeline.wallMillis()),
-                    timeline.settings().winWindowMillis());
-        }
-
-        public Basis with(Results known) {
-            return new Basis(fromMillis, chargedNanoUsd, dailyLeftNanoUsd, totalLeftNanoUsd, known, winWindowMillis);
-        }
-    }
+            WinRates rates,
+            long winWindowMillis) {}
 
     private final BiddingHours hours;
-    private final long chargedBefore;
+    private final long plannedBefore;
     private final double money;
     private final double goalShare;
     private final double millis;
@@ -74,11 +51,11 @@ public final class Plan {
 
     public Plan(BiddingHours hours, Basis basis) {
         this.hours = hours;
-        chargedBefore = basis.chargedNanoUsd;
+        plannedBefore = basis.plannedNanoUsd;
         money = (double) Math.max(0, Math.min(basis.dailyLeftNanoUsd, basis.totalLeftNanoUsd));
         millis = hours.millisLeftAt(basis.fromMillis);
         traffic = hours.trafficInLast(millis);
-        Results.Round round = basis.results.round((double) (basis.winWindowMillis + RELEASE_MILLIS));
+        WinRates.Round round = basis.rates.round((double) (basis.winWindowMillis + RELEASE_MILLIS));
         holdMillis = round.millis();
         unspentPerHold = round.unspentShare();
         if (money == 0 || traffic <= 0) {
@@ -88,11 +65,12 @@ public final class Plan {
         }
         goalShare = Math.min(1, (double) basis.totalLeftNanoUsd / money * traffic / (traffic + hours.laterTraffic()));
         double leastLeft = Math.pow(unspentPerHold, Math.max(1, millis / holdMillis));
-        leftShare = Math.clamp(Math.hypot(LEFT_SHARE, leastLeft), 1 - goalShare, 1);
+        leftShare =
+                Math.clamp(Math.max(LEFT_SHARE * (1 + (double) plannedBefore / money), leastLeft), 1 - goalShare, 1);
 
         int longest =
                 (int) Math.min(Math.ceil(millis / holdMillis) - 1, Math.log(leftShare) / Math.log(unspentPerHold));
-        allTail = longest > 0 && leastLeft > ALL_TAIL_SHARE && leastLeft > 1 - goalShare;
+        allTail = longest > 0 && leastLeft >= leftShare;
         if (allTail) {
             tailMillis = longest * holdMillis;
             slope = slopeTo(longest);
@@ -114,8 +92,35 @@ public final class Plan {
         }
     }
 
+    /** The day's plan as users see it, which neither running ahead nor falling behind moves. */
+    public static Plan fromOpening(DayMoney money, BiddingHours hours, @Nullable PlanMark mark) {
+        long charged = money.chargedWhenOpened();
+        WinRates rates = WinRates.of(money, mark != null ? mark : money.opening());
+        return new Plan(
+                hours,
+                new Basis(
+                        money.openedMillis(),
+                        charged,
+                        money.budget() - charged,
+                        money.total() - charged,
+                        rates,
+                        money.winWindowMillis()));
+    }
+
+    /** Spreads what is left after {@code planned}, less the lost bids whose money will not be back in time. */
+    static Plan ofRest(
+            DayMoney money, BiddingHours hours, long fromMillis, long planned, WinRates rates, long biddingMillis) {
+        double holdMillis = (double) (money.winWindowMillis() + RELEASE_MILLIS);
+        double lateShare =
+                (holdMillis - hours.millisLeftAt(fromMillis)) / Math.clamp((double) biddingMillis, 1, holdMillis);
+        double lost = (double) money.awaiting() - rates.noticedShare() * (double) money.young();
+        long left = Math.min(money.budget(), money.total()) - planned - (long) (lost * Math.clamp(lateShare, 0, 1));
+        return new Plan(
+                hours, new Basis(fromMillis, planned, left, money.total() - planned, rates, money.winWindowMillis()));
+    }
+
     public long plannedNanoUsd(long wallMillis) {
-        return chargedBefore + Math.round(money * shareSpentBy(wallMillis));
+        return plannedBefore + Math.round(money * shareSpentBy(wallMillis));
     }
 
     /** Of the money that the budgets left when the plan started. */
@@ -137,10 +142,6 @@ public final class Plan {
     /** Whether the hold leaves no time to spare, so that any wait costs delivery. */
     boolean isAllTail() {
         return allTail;
-    }
-
-    double biddingMillis() {
-        return millis;
     }
 
     /** The slope that reaches the tail so many holds before the end. */

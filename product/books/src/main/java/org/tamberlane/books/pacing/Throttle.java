@@ -1,193 +1,160 @@
 package org.tamberlane.books.pacing;
 
-import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.Timeline;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.PlanMark;
 
 /**
- * Keeps one campaign's charges on its plan. An allowance follows the plan, and the campaign may lease what would take
- * its expected charges up to the allowance, plus some money that only stands ready.
+ * How much money a paced campaign may have out, as a function of its books and the time. Its charges may lead its plan
+ * a little, and it may lease what would take them that far if it were all bid:
  *
- * <p>These are estimates, in floating point, of what to propose. The books decide what is granted.
+ * <pre>leased + undecided &le; (planned + lead - charged) / weight</pre>
+ *
+ * <p>The weight is about the share of bid money that is charged. The plan takes too long to work out for every grant, so
+ * a throttle is a straight piece of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it may
+ * use floating point.
  */
 final class Throttle {
-    /** Behind its plan, the allowance grows this much faster than the plan. */
-    private static final double CATCH_UP = 1.07;
+    /** The lead is this share of the money that is left, which pays for clumps of matches and for chance in the wins. */
+    private static final double LEAD_SHARE = 0.005;
 
-    /** Unused allowance is kept for this long, plus one bid. While a busy campaign makes up a silence, less is. */
-    private static final double SAVED_MILLIS = 40_000;
+    /** It is also this long of the plan, since money takes a while to reach a request. */
+    private static final double LEAD_MILLIS = 4_000;
 
-    private static final double RECOVERING_SAVED_MILLIS = 10_000;
+    /** The next bids may all win. So however few have, only this many leads are out, unless the plan needs more. */
+    private static final double MOST_LEADS_OUT = 6;
 
-    /** At first a campaign falls behind because it is still learning, and may make that up at once. */
-    private static final long LEARNING_MILLIS = 150_000;
+    /** With no time to spare, a wait is never made up. The plan then runs this much faster, until the hold stops it. */
+    private static final double HURRY = 1.2;
 
-    /** No five minutes of a plan this short can have more than 125% of their share, so it may always catch up. */
-    private static final long BRIEF_PLAN_MILLIS = 375_000;
-
-    /** If all standing money were bid at once, it would put the campaign about this share of its plan ahead. */
-    private static final double STANDING_LEAD_SHARE = 0.03;
-
-    /** A long plan that starts quietly may stand nearly all its money, since matches come in pages and sessions. */
-    private static final double STANDING_BUDGET_SHARE = 0.9;
+    /** A plan this long may keep a page ready at every bidder, once it has been open for a moment without a rush. */
+    private static final long LONG_PLAN_MILLIS = 7_200_000;
 
     private static final long QUIET_START_MILLIS = 3_000;
 
-    /** Once it is this share of its plan over its allowance, standing money is called back. */
-    private static final double RECALL_SHARE = 0.01;
+    /** The pages stay until the campaign is half its lead ahead, or one lead for each so many holders if that is more. */
+    private static final double HOLDERS_PER_LEAD = 150;
 
-    /** Standing money can run a long plan ahead in its first minutes. That lead is given back slowly, without a pause. */
-    private static final long HEAD_START_MILLIS = 300_000;
+    /** A piece lasts for the geometric mean of this and the time that is left: 30 s of a day, 1 s of two minutes. */
+    private static final double SHORTEST_PIECE_MILLIS = 10;
 
-    private static final double MOST_HEAD_START_SHARE = 0.03;
-    private static final double GIVE_BACK = 0.02;
-
-    /** In a quiet spell, which may be an outage, standing money grows only to this long of the plan. */
-    private static final double QUIET_STANDING_MILLIS = 120_000;
-
-    /** Bids that leave the allowance unused show that matches are rare. Each adds this many to the standing money. */
-    private static final double STANDING_PER_BID = 20;
-
-    /** A new leader takes a campaign to have plenty of matches if it has spent this share of its plan so far. */
-    private static final double BUSY_SHARE = 0.25;
-
-    /** Each grant costs the log the same whatever its size, so money is let out in lumps of this long or this many bids. */
+    /** Each grant costs the log the same whatever its size, so money is let out in lumps of this long of the plan. */
     private static final double LUMP_MILLIS = 1_500;
 
-    private static final int LUMP_BIDS = 10;
+    private final PlanMark mark;
+    private final long untilMillis;
+    private final double lead;
+    private final boolean isLong;
 
-    private static final double UNLIMITED = Double.MAX_VALUE;
+    /** While its expected charges are about this low, the campaign has too few matches to keep up with its plan. */
+    private final double quietLevel;
 
-    private final RecentResults recent;
-    private BiddingHours hours;
-    private Course course;
-    private int epochDay;
-    private long version;
-    private long revision;
-    private long updatedMillis;
+    /** @param last the day's latest mark */
+    Throttle(DayMoney money, BiddingHours hours, @Nullable PlanMark last) {
+        long now = Math.max(money.wallMillis(), money.openedMillis());
+        PlanMark from = last != null ? last : markAtOpening(money, hours);
+        long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
+        WinRates rates = WinRates.of(money, from);
+        long planned = Math.round(planned(from, money, rates));
+        Plan plan = Plan.ofRest(money, hours, now, planned, rates, from.biddingMillisAt(now));
 
-    private double allowance = UNLIMITED;
-    private double headStart;
-    private boolean recovering;
+        double millisLeft = hours.millisLeftAt(now);
+        // Past the day's last bidding hour, only an edit could change anything.
+        long millis = (long) Math.sqrt(SHORTEST_PIECE_MILLIS * (millisLeft < 1 ? LONG_PLAN_MILLIS : millisLeft));
+        double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - planned);
+        double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
+        double ahead = Math.max(ahead(from, now), (double) (money.charged() - planned));
+        mark = new PlanMark(now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis);
+        untilMillis = now + millis;
+        lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
 
-    /** Unlimited until the campaign first outruns its allowance. */
-    private double standingLimit = UNLIMITED;
+        double openMillis = hours.millisLeftAt(money.openedMillis());
+        double goneShare = 1 - hours.trafficInLast(millisLeft) / Math.max(1, hours.trafficInLast(openMillis));
+        double opening = (double) money.chargedWhenOpened();
+        double atHalfSpeed = opening + goneShare * ((double) planned + plan.goalNanoUsd() - opening) / 2;
+        isLong = openMillis >= LONG_PLAN_MILLIS;
+        quietLevel = Math.min((double) planned, atHalfSpeed);
+    }
 
-    private long roomNanoUsd;
-    private long standingNanoUsd;
+    PlanMark mark() {
+        return mark;
+    }
 
-    Throttle(CampaignBook book, BiddingHours hours, Timeline timeline) {
-        this.recent = new RecentResults(book, timeline.wallMillis());
-        this.hours = hours;
-        this.course = Course.of(book, hours, timeline);
-        this.epochDay = book.today().epochDay();
-        this.version = book.terms().version();
-        this.revision = book.listing().revision();
-        this.updatedMillis = timeline.ledgerMillis();
-        if ((double) book.today().chargedNanoUsd() > BUSY_SHARE * course.aim()) {
-            standingLimit = (double) book.leasedNanoUsd();
+    /** Whether it is time for a new piece. One that the charges have overrun would stop the bidding until its end. */
+    boolean isOver(DayMoney money) {
+        long now = money.wallMillis();
+        return !covers(now) || (double) (money.charged() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
+    }
+
+    /**
+     * @param standingNanoUsd how much may stand ready, over the whole fleet
+     * @param roomNanoUsd how much more may be leased now
+     * @param recall what stands ready could take the campaign well past its lead
+     */
+    record Limit(long standingNanoUsd, long roomNanoUsd, boolean recall) {}
+
+    /** @param holders how many bidders and brokers there are */
+    Limit limit(DayMoney money, long holders) {
+        long now = money.wallMillis();
+        WinRates rates = WinRates.of(money, mark);
+        double share = rates.chargedShare();
+        double undecided = rates.undecided(money);
+        double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money, rates);
+        double byPlan = (planned + permittedLead(now) - (double) money.charged()) / weight(share) - undecided;
+
+        double learnedShare = Math.min(1, (double) mark.biddingMillisAt(now) / WinRates.LEARNING_MILLIS);
+        double quietLeads = Math.max(0.5, learnedShare * (double) holders / HOLDERS_PER_LEAD);
+        boolean isQuiet = isLong && (double) money.charged() + share * undecided <= quietLevel + quietLeads * lead;
+        double pages = isQuiet ? (double) money.bid() * StandingBids.PAGE_BIDS * (double) holders : 0;
+        double most = Math.max(byPlan, pages);
+
+        double leased = (double) money.leased();
+        double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
+        return new Limit(
+                (long) Math.max(Math.min(byPlan, 2 * lead / weight(share)), pages),
+                room < LUMP_MILLIS * mark.perMilli() / weight(share) ? 0 : (long) room,
+                isLong && share * (leased - most) > 2 * lead);
+    }
+
+    /** What each dollar that is out counts for against the plan. A large overshoot shows that the rates are wrong. */
+    private double weight(double chargedShare) {
+        double forPlan = chargedShare * lead / (MOST_LEADS_OUT * LEAD_MILLIS * mark.perMilli() + 1);
+        return (double) mark.aheadNanoUsd() > 2 * lead
+                ? 1
+                : Math.max(chargedShare, Math.min(1 / MOST_LEADS_OUT, forPlan));
+    }
+
+    private boolean covers(long wallMillis) {
+        return wallMillis >= mark.wallMillis() && wallMillis < untilMillis;
+    }
+
+    private double permittedLead(long wallMillis) {
+        return Math.max(lead, ahead(mark, wallMillis));
+    }
+
+    /** A campaign that has overshot gives that back by going at half the plan's speed, so it never stops for long. */
+    private static double ahead(PlanMark mark, long wallMillis) {
+        double risen = mark.plannedAt(wallMillis) - (double) mark.plannedNanoUsd();
+        return Math.max(0, (double) mark.aheadNanoUsd() - risen / 2);
+    }
+
+    /** The plan rises only as far as the campaign has used it, so a quiet spell saves up no burst. */
+    private static double planned(PlanMark mark, DayMoney money, WinRates rates) {
+        double expected = (double) money.charged() + rates.chargedShare() * rates.undecided(money);
+        long biddingMillis = mark.biddingMillisAt(money.wallMillis());
+        if (mark.firstBidMillis() > 0 && biddingMillis < WinRates.LEARNING_MILLIS && rates.noticedShare() < 1) {
+            // The first marks took every bid as won, and so planned too much.
+            expected = Math.min(expected, mark.perMilli() * (double) biddingMillis);
         }
-        headStart = leadOver(course.aim(), book);
+        return Math.min(mark.plannedAt(money.wallMillis()), expected + rates.chargedShare() * (double) money.leased());
     }
 
-    boolean isFor(CampaignBook book) {
-        return epochDay == book.today().epochDay() && version == book.terms().version();
-    }
-
-    /** Carries what it has learned over to a new day or an edited campaign. */
-    void follow(CampaignBook book, BiddingHours newHours, Timeline timeline) {
-        if (epochDay != book.today().epochDay()) {
-            recent.startDay(book.today());
-        }
-        if (revision != book.listing().revision()) {
-            recent.forget();
-            standingLimit = UNLIMITED;
-        }
-        hours = newHours;
-        course = Course.of(book, hours, timeline);
-        epochDay = book.today().epochDay();
-        version = book.terms().version();
-        revision = book.listing().revision();
-        allowance = UNLIMITED;
-        headStart = 0;
-    }
-
-    void update(CampaignBook book, Timeline timeline) {
-        if (!course.covers(timeline.wallMillis())) {
-            course = Course.of(book, hours, timeline);
-        }
-        double millis = (double) (timeline.ledgerMillis() - updatedMillis);
-        updatedMillis = timeline.ledgerMillis();
-        double bid = (double) book.terms().bidNanoUsd();
-        double leased = (double) book.leasedNanoUsd();
-        double newlyUsed = recent.update(book.today(), millis);
-        Results results = recent.results(bid);
-        double share = results.chargedShare();
-        double expected = recent.expectedNanoUsd(book, results);
-        double aim = course.aimAt(timeline.wallMillis());
-        headStart = Math.max(0, headStart - GIVE_BACK * course.perMilli() * millis);
-        double gained = course.ageMillis() < HEAD_START_MILLIS ? Math.max(0, leadOver(aim, book) - headStart) : 0;
-        headStart += gained;
-        allowance += gained;
-        aim += headStart;
-
-        double forgone = advanceAllowance(aim, expected, bid, millis);
-        limitStanding(expected, forgone, leased, newlyUsed, share);
-        double standing = Math.min(standingLimit, mostStanding(book, aim, expected, share));
-        double room = (allowance - expected) / share + standing - leased;
-        double lump = Math.min(LUMP_BIDS * bid, LUMP_MILLIS * course.perMilli() / share);
-        roomNanoUsd = room < lump ? 0 : (long) room;
-        standingNanoUsd = (long) standing;
-    }
-
-    /** How much more may be leased. */
-    long roomNanoUsd() {
-        return roomNanoUsd;
-    }
-
-    /** How much may be leased and not yet bid, beyond the allowance. */
-    long standingNanoUsd() {
-        return standingNanoUsd;
-    }
-
-    private double leadOver(double aim, CampaignBook book) {
-        double most = course.lengthMillis() < Course.LONG_PLAN_MILLIS ? 0 : MOST_HEAD_START_SHARE * course.goal();
-        return Math.clamp((double) book.today().chargedNanoUsd() - aim, 0, most);
-    }
-
-    /** Returns how much went unused and could not be saved. */
-    private double advanceAllowance(double aim, double expected, double bid, double millis) {
-        boolean rushes = course.lengthMillis() <= BRIEF_PLAN_MILLIS
-                || (course.ageMillis() < LEARNING_MILLIS && !recent.isSilent());
-        double earned = Math.min(aim + bid, rushes ? UNLIMITED : allowance + CATCH_UP * course.perMilli() * millis);
-        recovering = recent.isSilent() ? standingLimit < UNLIMITED : recovering && earned < aim;
-        double usualMillis = course.noTimeToSpare() ? Course.HURRIED_MILLIS : SAVED_MILLIS;
-        double saved = (recovering ? RECOVERING_SAVED_MILLIS : usualMillis) * course.perMilli() + bid;
-        allowance = rushes ? earned : Math.min(earned, expected + saved);
-        return earned - allowance;
-    }
-
-    /** The limit falls while the campaign is over its allowance, and rises while it leaves some unused. */
-    private void limitStanding(double expected, double forgone, double leased, double newlyUsed, double share) {
-        double quiet = QUIET_STANDING_MILLIS * course.perMilli() / share;
-        if (expected > allowance + RECALL_SHARE * course.goal()) {
-            standingLimit = Math.min(Math.min(standingLimit, leased), quiet);
-        } else if (expected > allowance) {
-            standingLimit = Math.min(standingLimit, leased);
-        } else if (forgone > 0) {
-            double grown = Math.min(standingLimit + forgone / share, quiet);
-            standingLimit = Math.max(standingLimit, grown) + (recovering ? 1 : STANDING_PER_BID) * newlyUsed;
-        }
-    }
-
-    private double mostStanding(CampaignBook book, double aim, double expected, double share) {
-        double lead = STANDING_LEAD_SHARE * course.goal();
-        // Money that bids are drawing on slowly is no lead yet, so as much again may stand.
-        double slow = Math.max(0, Math.min(allowance - expected, Math.min(lead, 2 * share * recent.young())));
-        double byLead = Math.max(0, lead - course.lateLead() + aim - allowance + slow) / share;
-        boolean mayStandAll =
-                course.lengthMillis() >= Course.LONG_PLAN_MILLIS && course.ageMillis() >= QUIET_START_MILLIS;
-        return Math.max(
-                mayStandAll ? STANDING_BUDGET_SHARE * course.goal() : 0,
-                Math.min(byLead, STANDING_BUDGET_SHARE * (double) book.today().budgetNanoUsd()));
+    /** For a day that has no mark: the plan from its opening, at its mean speed since. */
+    private static PlanMark markAtOpening(DayMoney money, BiddingHours hours) {
+        PlanMark flat = money.opening();
+        long now = money.wallMillis();
+        long risen = Plan.fromOpening(money, hours, null).plannedNanoUsd(now) - flat.plannedNanoUsd();
+        long perSecond =
+                Math.round(1_000.0 * (double) Math.max(0, risen) / (double) Math.max(1, now - flat.wallMillis()));
+        return new PlanMark(flat.wallMillis(), flat.plannedNanoUsd(), perSecond, 0, flat.firstBidMillis());
     }
 }

@@ -1,42 +1,81 @@
 package org.tamberlane.books.pacing;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.escrow.wire.Format;
 
-/** Says how much each campaign may lease now, by its budgets and its pacing. */
+/** Says how much each campaign may lease now, by its budgets and its pacing, and has the books mark each plan. */
 final class Throttles {
     private static final int MOST_SCHEDULES = 10_000;
+    private static final Throttle.Limit UNPACED = new Throttle.Limit(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
-    private final Int2ObjectOpenHashMap<Throttle> byCampaign = new Int2ObjectOpenHashMap<>();
+    /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
+    private record Latest(Throttle throttle, BiddingHours hours, int epochDay, long version) {}
+
+    private final FleetSize fleet;
+    private final Int2ObjectOpenHashMap<Latest> byCampaign = new Int2ObjectOpenHashMap<>();
     private final Map<BiddingHours.Schedule, BiddingHours> hoursBySchedule = new HashMap<>();
+    private final List<Command> commands = new ArrayList<>();
+
+    Throttles(FleetSize fleet) {
+        this.fleet = fleet;
+    }
 
     long roomNanoUsd(CampaignBook book, Timeline timeline) {
-        long free = book.freeNanoUsd(book.today());
-        return book.terms().pacing() == Campaign.Pacing.ASAP
-                ? free
-                : Math.min(free, updated(book, timeline).roomNanoUsd());
+        return Math.min(
+                book.freeNanoUsd(book.today()), limit(book, timeline, true).roomNanoUsd());
     }
 
-    /** The most that its pacing lets a campaign have leased and not yet bid, over the whole fleet. */
-    long mostStandingNanoUsd(CampaignBook book, Timeline timeline) {
-        return book.terms().pacing() == Campaign.Pacing.ASAP
-                ? Long.MAX_VALUE
-                : updated(book, timeline).standingNanoUsd();
+    /** The most that its pacing lets a campaign keep ready, over the whole fleet. */
+    long standingNanoUsd(CampaignBook book, Timeline timeline) {
+        return limit(book, timeline, false).standingNanoUsd();
     }
 
-    private Throttle updated(CampaignBook book, Timeline timeline) {
-        Throttle throttle = byCampaign.get(book.number());
-        if (throttle == null) {
-            throttle = new Throttle(book, hours(book), timeline);
-            byCampaign.put(book.number(), throttle);
-        } else if (!throttle.isFor(book)) {
-            throttle.follow(book, hours(book), timeline);
+    /** Hands over the marks and recalls that are due. */
+    void drainTo(List<Command> entry) {
+        entry.addAll(commands);
+        commands.clear();
+    }
+
+    private Throttle.Limit limit(CampaignBook book, Timeline timeline, boolean forGrant) {
+        if (book.terms().pacing() == Campaign.Pacing.ASAP) {
+            byCampaign.remove(book.number());
+            return UNPACED;
         }
-        throttle.update(book, timeline);
+        DayMoney money = DayMoney.of(book, timeline);
+        Throttle.Limit limit = throttle(book, money, timeline, forGrant).limit(money, fleet.holders());
+        if (limit.recall() && timeline.format() >= Format.PACER_RECALLS) {
+            commands.add(new Command.Recall(book.number(), book.listing().generation()));
+        }
+        return limit;
+    }
+
+    /** A plan needs a new mark only before money is granted by it, so idle campaigns add nothing to the log. */
+    private Throttle throttle(CampaignBook book, DayMoney money, Timeline timeline, boolean forGrant) {
+        Latest latest = byCampaign.get(book.number());
+        int epochDay = book.today().epochDay();
+        boolean sameDay = latest != null && latest.epochDay == epochDay;
+        boolean sameTerms = sameDay && latest.version == book.terms().version();
+        if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
+            return latest.throttle;
+        }
+        BiddingHours hours = sameTerms ? latest.hours : hours(book);
+        PlanMark last = sameDay ? latest.throttle.mark() : book.today().planMark();
+        var throttle = new Throttle(money, hours, last);
+        byCampaign.put(
+                book.number(),
+                new Latest(throttle, hours, epochDay, book.terms().version()));
+        if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
+            commands.add(new Command.MarkPlan(book.number(), epochDay, throttle.mark()));
+        }
         return throttle;
     }
 

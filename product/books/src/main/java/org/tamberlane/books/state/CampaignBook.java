@@ -116,6 +116,15 @@ public final class CampaignBook extends Page {
         return leasedNanoUsd;
     }
 
+    /** About how much was bid under stamps since a ledger time, and has had no notice. */
+    public long unresolvedSinceNanoUsd(long stampMillis) {
+        long sum = 0;
+        for (int i = 0; i < accounts.size(); i++) {
+            sum += accounts.get(i).unresolvedSinceNanoUsd(stampMillis);
+        }
+        return sum;
+    }
+
     /** Whether a current account wants more than it was granted. */
     public boolean isWanted() {
         return wantingAccounts > 0;

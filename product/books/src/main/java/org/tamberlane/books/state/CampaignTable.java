@@ -178,7 +178,12 @@ final class CampaignTable {
                 Settings.ifDifferent(before.settings(book.definition.offer()), terms.settings(offer)));
         book.days.setBudgetFromToday(terms.dailyNanoUsd());
         Day leased = book.days.leased();
-        today.replan(timeline.wallMillis());
+        if (timeline.format() < Format.PLAN_MARKS || terms.needsAnotherPlanThan(before)) {
+            today.replan(timeline.wallMillis());
+        }
+        if (before.pacing() == Campaign.Pacing.ASAP) {
+            today.planMark = null;
+        }
         if (!Arrays.equals(offer, book.definition.offer())) {
             define(book, offer);
         }
@@ -229,6 +234,23 @@ final class CampaignTable {
         }
     }
 
+    void markPlan(Command.MarkPlan plan) {
+        CampaignBook book = get(plan.campaign());
+        if (book != null && book.today().epochDay() == plan.epochDay() && timeline.format() >= Format.PLAN_MARKS) {
+            book.beforeChange();
+            book.today().planMark = plan.mark();
+        }
+    }
+
+    void recall(Command.Recall recall) {
+        CampaignBook book = get(recall.campaign());
+        if (book != null && book.listing.generation() == recall.generation()) {
+            calendar.visitIfDue(book.number());
+            book.beforeChange();
+            relist(book, true);
+        }
+    }
+
     /** Publishes a campaign's listing if it has changed. A recall, or closing it, starts a new generation. */
     private void relist(CampaignBook book, boolean recall) {
         Listing before = book.listing;
@@ -248,7 +270,7 @@ final class CampaignTable {
                     book.terms.bidNanoUsd(),
                     before.scarce() && !newGeneration && book.today().epochDay() == before.day(),
                     nextDayMillis,
-                    newGeneration ? 1 : before.standingBids());
+                    (timeline.format() >= Format.PACER_RECALLS ? recall : newGeneration) ? 1 : before.standingBids());
             listings.add(book.listing);
         }
         if (open && !before.open()) {

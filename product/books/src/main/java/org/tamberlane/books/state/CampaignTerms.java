@@ -60,6 +60,14 @@ public record CampaignTerms(
         return new Settings(status, pacing, offer);
     }
 
+    /** Whether the plan that users see should start again. A budget must change by over 1% for that. */
+    boolean needsAnotherPlanThan(CampaignTerms before) {
+        return pacing != before.pacing
+                || endMillis != before.endMillis
+                || Math.abs(dailyNanoUsd - before.dailyNanoUsd) > before.dailyNanoUsd / 100
+                || Math.abs(totalNanoUsd - before.totalNanoUsd) > before.totalNanoUsd / 100;
+    }
+
     /** No campaign is open before the wall time is known. */
     boolean isOpenAt(long wallMillis) {
         return status == Campaign.Status.ACTIVE

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.WinRow;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.WireReader;
@@ -37,6 +38,9 @@ public final class Day {
 
     /** What its totals show as written off for lateness, up to {@link #MOST_WRITE_OFFS_NANO_USD}. */
     long lateWriteOffsNanoUsd;
+
+    @Nullable
+    PlanMark planMark;
 
     /** The newest stamp that a bid of this day can carry. */
     long lastStampMillis = RUNNING;
@@ -124,13 +128,17 @@ public final class Day {
         return lapsedNanoUsd;
     }
 
-    /** When the day began, or the campaign last opened or was edited, whichever is latest. */
+    /** When the day began, or the campaign last opened or needed another plan, as every edit did before format 4. */
     public long replannedMillis() {
         return replannedMillis;
     }
 
     public long chargedWhenReplannedNanoUsd() {
         return chargedWhenReplannedNanoUsd;
+    }
+
+    public @Nullable PlanMark planMark() {
+        return planMark;
     }
 
     /** A copy. */
@@ -182,6 +190,7 @@ public final class Day {
         out.number(replannedMillis).number(chargedWhenReplannedNanoUsd).number(lastStampMillis);
         Totals.writeByExchange(out, totalsByExchange);
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
+        out.optional(planMark, PlanMark::write);
     }
 
     static Day read(WireReader in) {
@@ -201,6 +210,7 @@ public final class Day {
             day.sharedNanoUsd = in.amount();
             day.sharedUntilStampMillis = in.amount();
         }
+        day.planMark = in.more() ? in.optional(PlanMark::read) : null;
         return day;
     }
 }

@@ -113,6 +113,7 @@ final class Leases implements Grantor<LedgerAccount> {
     @Override
     public void reported(
             Lease<LedgerAccount> lease, LedgerAccount account, long newlyUsedNanoUsd, long newlyReturnedNanoUsd) {
+        account.discountForfeits(newlyUsedNanoUsd);
         account.bookReport();
         if (newlyUsedNanoUsd > 0) {
             periods.use(account, account.usedStampMillis, newlyUsedNanoUsd);

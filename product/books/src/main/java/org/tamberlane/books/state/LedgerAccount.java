@@ -30,6 +30,7 @@ public final class LedgerAccount extends Account {
     private long bookedUsedNanoUsd;
     private long bookedReturnedNanoUsd;
     private long bookedWantedNanoUsd;
+    private long bookedForfeitedNanoUsd;
     private boolean bookedUrgent;
 
     // Its part in the campaign's sums.
@@ -81,7 +82,17 @@ public final class LedgerAccount extends Account {
         bookedUsedNanoUsd = usedNanoUsd;
         bookedReturnedNanoUsd = returnedNanoUsd;
         bookedWantedNanoUsd = wantedNanoUsd;
+        bookedForfeitedNanoUsd = forfeitedNanoUsd;
         bookedUrgent = urgent;
+    }
+
+    /** Keeps what a dead bidder was holding out of the day's count of bids. Call it before the report is booked. */
+    void discountForfeits(long newlyUsedNanoUsd) {
+        if (forfeitedNanoUsd != bookedForfeitedNanoUsd) {
+            book.beforeChange();
+            book.countedOn(day).usedNanoUsd -=
+                    Math.clamp(forfeitedNanoUsd - bookedForfeitedNanoUsd, 0, newlyUsedNanoUsd);
+        }
     }
 
     /** Dates newly used money, and says whether the period is new to this account. */
@@ -206,6 +217,17 @@ public final class LedgerAccount extends Account {
                 + (openPeriodsEnd == 0 ? 0 : openPeriods[openPeriodsEnd - 1]);
     }
 
+    /** The period that the stamp falls in counts in part. An ended lease's money may never have been bid. */
+    long unresolvedSinceNanoUsd(long stampMillis) {
+        long first = Timeline.periodOf(stampMillis);
+        long sum = 0;
+        for (int i = openPeriodsEnd - 2; i >= 0 && openPeriods[i] >= first && !lease.hasEnded(); i -= 2) {
+            long millis = Math.min((openPeriods[i] + 1) * Timeline.PERIOD_MILLIS - stampMillis, Timeline.PERIOD_MILLIS);
+            sum += openPeriods[i + 1] / Timeline.PERIOD_MILLIS * millis;
+        }
+        return sum;
+    }
+
     void forEachOpenPeriod(LongConsumer action) {
         for (int i = 0; i < openPeriodsEnd; i += 2) {
             action.accept(openPeriods[i]);
@@ -221,7 +243,8 @@ public final class LedgerAccount extends Account {
                         bookedReturnedNanoUsd,
                         bookedWantedNanoUsd,
                         bookedUrgent,
-                        0),
+                        0,
+                        bookedForfeitedNanoUsd),
                 Parts::writeReport);
         out.number(day.epochDay()).number(lease.id()).number(grantedNanoUsd);
         out.number(unresolvedInClosedPeriodsNanoUsd)
@@ -246,6 +269,7 @@ public final class LedgerAccount extends Account {
         account.returnedNanoUsd = report.returnedNanoUsd();
         account.wantedNanoUsd = report.wantedNanoUsd();
         account.urgent = report.urgent();
+        account.forfeitedNanoUsd = report.forfeitedNanoUsd();
         account.bookReport();
         account.unresolvedInClosedPeriodsNanoUsd = in.number();
         account.resolvedNanoUsd = in.number();

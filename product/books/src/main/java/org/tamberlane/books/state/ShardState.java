@@ -129,6 +129,14 @@ public final class ShardState {
                 campaigns.markScarce(mark);
                 yield Result.DONE;
             }
+            case Command.MarkPlan plan -> {
+                campaigns.markPlan(plan);
+                yield Result.DONE;
+            }
+            case Command.Recall recall -> {
+                campaigns.recall(recall);
+                yield Result.DONE;
+            }
             case Command.SetStanding standing -> {
                 campaigns.setStanding(standing);
                 yield Result.DONE;

@@ -18,6 +18,9 @@ public class Account {
     public long usedNanoUsd;
     public long returnedNanoUsd;
 
+    /** The part of the used money that a holder further down still had when its lease expired. */
+    public long forfeitedNanoUsd;
+
     /** The newest stamp under which any of the used money may have been spent. */
     public long usedStampMillis;
 

@@ -49,6 +49,7 @@ public abstract class Holder<A extends HeldAccount> {
     private long askedNanos;
     private int largeUnanswered;
     private boolean reportsLeftOver;
+    private boolean hurried;
     /** The pages so far of a run of listings. Part of a run may leave out a recall that a later listing replaced. */
     private final List<Listing> pagedListings = new ArrayList<>();
 
@@ -89,8 +90,13 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     public final boolean isRenewalDue(long nowNanos) {
-        return ((reportsLeftOver || listingsLeftOver) && lastReply == sequence)
+        return ((reportsLeftOver || listingsLeftOver || hurried) && lastReply == sequence)
                 || nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
+    }
+
+    /** Makes the next renewal due as soon as the last is answered. */
+    protected final void hurry() {
+        hurried = true;
     }
 
     /** The grantor has a new leader, which will never answer what the last one was sent. */
@@ -100,6 +106,7 @@ public abstract class Holder<A extends HeldAccount> {
 
     public final Renewal renew(long listingsApplied, boolean mayClose, long nowNanos) {
         sequence++;
+        hurried = false;
         askedNanos = nowNanos;
         askedNanosBySequence.put(sequence, nowNanos);
         askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
@@ -113,7 +120,8 @@ public abstract class Holder<A extends HeldAccount> {
                         each.returnedNanoUsd,
                         each.wantedNanoUsd,
                         each.urgent,
-                        each.usedStampMillis));
+                        each.usedStampMillis,
+                        each.forfeitedNanoUsd));
         if (changed.size() > LARGE_RENEWAL || lastReply == 0 || listingsLeftOver) {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);

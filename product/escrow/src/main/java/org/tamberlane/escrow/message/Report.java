@@ -6,6 +6,7 @@ package org.tamberlane.escrow.message;
  * @param wantedNanoUsd the total that it wants granted; the only total that may fall
  * @param urgent requests are waiting for that money, which otherwise would only stand ready
  * @param usedStampMillis the newest stamp under which any of the used money may have been spent
+ * @param forfeitedNanoUsd the part of the used money that a dead bidder was holding, which is no evidence of bids
  */
 public record Report(
         int campaign,
@@ -14,4 +15,17 @@ public record Report(
         long returnedNanoUsd,
         long wantedNanoUsd,
         boolean urgent,
-        long usedStampMillis) {}
+        long usedStampMillis,
+        long forfeitedNanoUsd) {
+    /** With nothing forfeited. */
+    public Report(
+            int campaign,
+            int generation,
+            long usedNanoUsd,
+            long returnedNanoUsd,
+            long wantedNanoUsd,
+            boolean urgent,
+            long usedStampMillis) {
+        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0);
+    }
+}

@@ -41,6 +41,15 @@ public final class Format {
 
     // Pacing and leases
 
+    /** A day keeps a mark of where its plan stands, and a small edit no longer starts a new plan. */
+    public static final int PLAN_MARKS = 4;
+
+    /** A report says how much of its used money a dead bidder was only holding. */
+    public static final int FORFEITS = 4;
+
+    /** The pacer may recall a generation, and a pause keeps the standing bids. */
+    public static final int PACER_RECALLS = 4;
+
     // Stored bytes
 
     /** The newest that this build knows. */

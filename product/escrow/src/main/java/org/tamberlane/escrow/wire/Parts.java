@@ -25,10 +25,21 @@ public final class Parts {
         out.number(report.campaign()).number(report.generation());
         out.number(report.usedNanoUsd()).number(report.returnedNanoUsd()).number(report.wantedNanoUsd());
         out.flag(report.urgent()).number(report.usedStampMillis());
+        if (out.has(Format.FORFEITS)) {
+            out.number(report.forfeitedNanoUsd());
+        }
     }
 
     public static Report readReport(WireReader in) {
-        return new Report(in.index(), in.index(), in.number(), in.number(), in.number(), in.flag(), in.amount());
+        return new Report(
+                in.index(),
+                in.index(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.flag(),
+                in.amount(),
+                in.more() ? in.number() : 0);
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {

@@ -1,0 +1,71 @@
+package org.tamberlane.books.pacing;
+
+import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.Timeline;
+
+/**
+ * All that pacing reads from the books about a campaign's day, at one wall time. Amounts are nano-dollars.
+ *
+ * @param openedMillis when the day began, or the campaign last opened or got another budget or flight
+ * @param total what the total budget leaves for this day and later ones, with today's charges still in it
+ * @param charged with the late write-offs, which count against the budgets too
+ * @param leased granted, and not known to have been bid
+ * @param awaiting bid, and neither resolved by a notice nor lapsed
+ * @param young the part of that which was bid too recently to expect a notice
+ * @param used all that was bid
+ * @param resolved the part of that which had a win or a final loss
+ * @param bid what one bid reserves
+ */
+public record DayMoney(
+        long wallMillis,
+        long openedMillis,
+        long chargedWhenOpened,
+        long budget,
+        long total,
+        long charged,
+        long leased,
+        long awaiting,
+        long young,
+        long used,
+        long resolved,
+        long bid,
+        long winWindowMillis) {
+    /** Three times as long as a typical notice takes. */
+    static final long YOUNG_MILLIS = 8_000;
+
+    public static DayMoney of(CampaignBook book, Timeline timeline) {
+        Day day = book.today();
+        long billed = day.chargedNanoUsd() + book.lateWriteOffsNanoUsd(day);
+        long billedBefore = book.lifetimeChargedNanoUsd() + book.lifetimeLateWriteOffsNanoUsd() - billed;
+        long awaiting = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
+        long young = awaiting == 0 ? 0 : book.unresolvedSinceNanoUsd(timeline.ledgerMillis() - YOUNG_MILLIS);
+        return new DayMoney(
+                timeline.wallMillis(),
+                Math.max(
+                        Math.max(day.startMillis(), day.replannedMillis()),
+                        book.terms().startMillis()),
+                day.chargedWhenReplannedNanoUsd(),
+                day.budgetNanoUsd(),
+                book.terms().totalNanoUsd() - Math.max(0, billedBefore),
+                billed,
+                book.leasedNanoUsd(),
+                awaiting,
+                Math.clamp(young, 0, awaiting),
+                unwrapped(day.usedNanoUsd()),
+                unwrapped(day.resolvedNanoUsd()),
+                Math.max(1, book.terms().bidNanoUsd()),
+                timeline.settings().winWindowMillis());
+    }
+
+    /** Stands in for the mark of a day that has none. Charges from before the opening show that bidding began long ago. */
+    PlanMark opening() {
+        return new PlanMark(
+                openedMillis, chargedWhenOpened, 0, 0, used == 0 ? 0 : chargedWhenOpened == 0 ? openedMillis : 1);
+    }
+
+    private static long unwrapped(long runningTotal) {
+        return runningTotal < 0 ? Long.MAX_VALUE : runningTotal;
+    }
+}
