@@ -115,7 +115,8 @@ public final class Plan {
                 .max()
                 .orElse(0);
         // In plain requests: TLS costs the generator half of one, and compressing 2 KB a whole one.
-        double cost = 1
+        // A request of the field workload brings three times the bids, and ten times the notices.
+        double cost = (workload.field() == null ? 1 : 3)
                 + (targets.stream().anyMatch(target -> target.tls() != null) ? 0.5 : 0)
                 + (gzip ? Math.max(1, requestBytes / 2000.0) : 0);
         return Math.clamp(
