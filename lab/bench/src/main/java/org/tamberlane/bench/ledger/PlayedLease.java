@@ -43,7 +43,7 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
     private final SplittableRandom random;
     private final Queue<Pool> unreported = new ArrayDeque<>();
     private final long[] takers;
-    private final long[] nextNumbers = new long[BIDDERS * THREADS];
+    private final long[] noticesBySource = new long[BIDDERS * THREADS];
     private long listingsSeen;
     private int campaigns;
 
@@ -103,10 +103,9 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
     }
 
     private Notice notice(Notice.Kind kind, Listing listing, long wallMillis) {
-        int source = random.nextInt(nextNumbers.length);
+        int source = random.nextInt(noticesBySource.length);
         int delayMillis = random.nextInt(MOST_DELAY_MILLIS);
         long stampMillis = permitTerms().loggedStampMillis();
-        nextNumbers[source] += random.nextInt(1, 2 * BIDS_PER_NOTICE);
         boolean win = kind == Notice.Kind.WIN;
         var bid = new Bid(
                 shard,
@@ -115,7 +114,7 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
                 listing.dayAt(wallMillis),
                 Terms.bidderLease(lease(), source / THREADS),
                 source % THREADS,
-                nextNumbers[source],
+                nextNumber(source),
                 Math.max(0, stampMillis - delayMillis),
                 listing.bidNanoUsd(),
                 win ? 1_000_000 : 0,
@@ -133,6 +132,12 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
                         wallMillis,
                         new Custody(takers[random.nextInt(BIDDERS)], stampMillis, false))
                 : new Notice(kind, bid, 0, wallMillis);
+    }
+
+    /** Each comes once, in an order that is shuffled within runs of 1,024. */
+    private long nextNumber(int source) {
+        long count = noticesBySource[source]++;
+        return BIDS_PER_NOTICE * ((count & ~1023) | ((count * 389) & 1023));
     }
 
     @Override
