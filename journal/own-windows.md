@@ -27,6 +27,10 @@ closed periods have left unresolved. So exactly that much less lapses until the 
 We first meant to take it off the next period instead. If the window grows again inside that period, it closes later than the one before,
 and the added sum would lapse before the subtracted one counted. Taking it off at once is safe in any order.
 
+Two of the first 700 `WINDOWS` seeds then held too much. Money that was reported late, under a stamp of the long window, was counted in its period and
+in that sum as well. Such a report now goes to the first period after the long window. That scenario exists because the usual one has windows of a few
+seconds, under which no wrong wait is overdue: it noticed none of the three mutants of these rules in the minutes that we gave it.
+
 ## What else had to change
 
 - **Claims** remembered each closing by the first period that it left open. They now remember it by the period that follows each run of closed

@@ -2,8 +2,11 @@ package org.tamberlane.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.simulator.scenario.Scenario;
 import org.tamberlane.simulator.scenario.Simulation;
 
 /**
@@ -27,5 +30,13 @@ class FailedSeedsTest {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
                 .as("simulate --seed %d --runs 1, in which once %s", seed, fault)
                 .isNull();
+    }
+
+    /** Money that was reported late under a longer window was once held twice. */
+    @ParameterizedTest
+    @ValueSource(longs = {64387501316363L, 64387501316550L})
+    void keepsThemUnderLongWindows(long seed) {
+        var plan = new Simulation.Plan(Scenario.WINDOWS, List.of(), 0);
+        assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
     }
 }

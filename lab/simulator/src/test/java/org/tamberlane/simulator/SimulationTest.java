@@ -49,6 +49,8 @@ class SimulationTest {
         "RESTORES, 50, WINS_REFUSED",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",
+        "ODD_MIDNIGHT, 30, RESTORES",
+        "WINDOWS, 40, EXPIRED_LEASES",
         "HUGE_TOTALS, 3, WINS",
         "MANY_DAYS, 3, WINS"
     })

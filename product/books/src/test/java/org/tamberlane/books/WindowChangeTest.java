@@ -77,6 +77,24 @@ class WindowChangeTest {
     }
 
     @Test
+    void aBidOfTheLongWindowThatIsReportedLateIsHeldOnlyOnce() {
+        setWindow(1_800);
+        Bid bid = holder.want(1).bid();
+        holder.used--;
+        setWindow(10);
+        story.pass(12_000, holder);
+        holder.used++;
+        holder.stampMillis = bid.stampMillis();
+        holder.want(3);
+        holder.bid();
+        holder.bid();
+
+        story.pass(UNTIL_RETURNED, holder);
+
+        assertThat(story.held()).isEqualTo(1);
+    }
+
+    @Test
     void aLateWinOfTheShortWindowCantTakeTheMoneyOfALongOne() {
         setWindow(1_800);
         holder.want(1).bid();

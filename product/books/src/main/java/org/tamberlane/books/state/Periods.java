@@ -27,7 +27,7 @@ final class Periods {
     }
 
     void use(LedgerAccount account, long stampMillis, long nanoUsd) {
-        long period = Timeline.periodOf(stampMillis);
+        long period = timeline.periodOfUse(stampMillis);
         if (account.use(period, nanoUsd)) {
             enter(account, period);
         }
