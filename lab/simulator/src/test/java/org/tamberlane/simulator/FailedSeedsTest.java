@@ -32,9 +32,18 @@ class FailedSeedsTest {
                 .isNull();
     }
 
-    /** Money that was reported late under a longer window was once held twice. */
+    /** Money that was reported late under a longer window was once held twice, and a dead lease waited for a later window. */
     @ParameterizedTest
-    @ValueSource(longs = {64387501316363L, 64387501316550L})
+    @ValueSource(
+            longs = {
+                64387501316363L,
+                64387501316550L,
+                280077779462440L,
+                280077779462479L,
+                280077779462627L,
+                280077779462799L,
+                280077779462881L
+            })
     void keepsThemUnderLongWindows(long seed) {
         var plan = new Simulation.Plan(Scenario.WINDOWS, List.of(), 0);
         assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();

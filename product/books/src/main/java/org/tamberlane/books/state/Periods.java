@@ -43,8 +43,9 @@ final class Periods {
         }
     }
 
-    /** See {@link LedgerAccount#holdUntilClosing}. */
-    void holdUntilClosing(LedgerAccount account, long period) {
+    /** See {@link LedgerAccount#holdUntilClosing}. A lease that has been silent since an earlier period waits only for that. */
+    void holdUntilClosing(LedgerAccount account, long ended) {
+        long period = Math.min(ended, Timeline.periodOf(account.lease().lease.newestStampMillis()));
         if (account.holdUntilClosing(period)) {
             enter(account, period);
         }
