@@ -28,7 +28,8 @@ We first meant to take it off the next period instead. If the window grows again
 and the added sum would lapse before the subtracted one counted. Taking it off at once is safe in any order.
 
 Two of the first 700 `WINDOWS` seeds then held too much. Money that was reported late, under a stamp of the long window, was counted in its period and
-in that sum as well. Such a report now goes to the first period after the long window. That scenario exists because the usual one has windows of a few
+in that sum as well. Such a report now counts as closed, against that sum. Sending it to the next period failed when the window grew again in that one.
+And a lease that had gone silent was held for a window that began afterwards, so the sum now goes no later than the lease's newest stamp. That scenario exists because the usual one has windows of a few
 seconds, under which no wrong wait is overdue: it noticed none of the three mutants of these rules in the minutes that we gave it.
 
 ## What else had to change

@@ -137,4 +137,15 @@ class CorrectionTest {
     private void unpriced(long costNanoUsd) {
         story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, costNanoUsd, 0));
     }
+
+    @Test
+    void aPriceCorrectsAZeroThoughBothLackTheMultiplier() {
+        var other = new Story(10);
+        Bid won = other.holder().want(1).bid();
+        for (long cost : new long[] {0, 0, DOLLAR / 2, DOLLAR, 0}) {
+            other.notify(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, won, cost, 0));
+        }
+
+        assertThat(other.wins).map(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR / 2);
+    }
 }

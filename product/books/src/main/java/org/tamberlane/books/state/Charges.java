@@ -5,14 +5,17 @@ import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 
 /** Moves the money of a bid that has an outcome: out of what is held for it, or else out of what is free. */
 final class Charges {
+    private final Timeline timeline;
     private final Leases leases;
     private final Periods periods;
     private final Claimants claimants;
 
-    Charges(Leases leases, Periods periods, Claimants claimants) {
+    Charges(Timeline timeline, Leases leases, Periods periods, Claimants claimants) {
+        this.timeline = timeline;
         this.leases = leases;
         this.periods = periods;
         this.claimants = claimants;
@@ -58,7 +61,7 @@ final class Charges {
      * unless a final loss has released its money already.
      */
     RecordedWin correct(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
-        boolean reprices = notice.kind().corrects(before.basis());
+        boolean reprices = notice.kind().corrects(before.basis()) || replacesZero(notice, before);
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
         long charged = 0;
@@ -76,5 +79,12 @@ final class Charges {
         }
         return new RecordedWin(
                 before.day(), cost, charged, cost - price, before.timing(), reprices ? notice.kind() : before.basis());
+    }
+
+    private boolean replacesZero(Notice notice, RecordedWin before) {
+        return before.lacksMultiplier()
+                && before.costNanoUsd() == 0
+                && notice.kind() == before.basis()
+                && timeline.format() >= Format.PRICE_AFTER_ZERO;
     }
 }

@@ -68,7 +68,7 @@ public final class ShardState {
         edits = new CampaignEdits(campaigns);
         periods = new Periods(timeline, claimants);
         leases = new Leases(timeline, campaigns, periods);
-        outcomes = new Outcomes(timeline, new Charges(leases, periods, claimants), claimants);
+        outcomes = new Outcomes(timeline, new Charges(timeline, leases, periods, claimants), claimants);
         prefetch = new Prefetch(leases);
     }
 

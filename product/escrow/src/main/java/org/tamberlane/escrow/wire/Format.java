@@ -31,6 +31,9 @@ public final class Format {
     /** What is written off for lateness counts against the budgets before any more is granted. */
     public static final int LATE_WRITE_OFFS = 4;
 
+    /** A price corrects a zero even if neither notice has its multiplier. */
+    public static final int PRICE_AFTER_ZERO = 4;
+
     // Claims and notices
 
     /** Claims name the bids that they are for. The leader takes the names out, so the log has an empty list. */
