@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.BrokerConfig;
@@ -52,8 +53,8 @@ final class BrokerService implements Service {
         this.node = node;
         this.thread = node.links().thread();
         Traffic traffic = new Traffic(node.metrics());
-        this.ledgers = new Peers("ledger", traffic);
-        this.bidders = new Peers("bidder", traffic);
+        this.ledgers = new Peers("ledger", traffic, this::formatOf);
+        this.bidders = new Peers("bidder", traffic, _ -> Format.RECORDS);
         BrokerConfig self = node.self();
         // Its nonces must differ from those of every earlier start.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
@@ -91,6 +92,10 @@ final class BrokerService implements Service {
         dial(node.fleet().ledgers());
         node.onReload(fleet -> dial(fleet.ledgers()));
         thread.execute(() -> Peers.orCrash(this::tick));
+    }
+
+    private int formatOf(int shard) {
+        return broker.format(shard);
     }
 
     private Optional<String> whyNotReady() {

@@ -3,6 +3,7 @@ package org.tamberlane.broker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.wire.Wire;
@@ -18,11 +19,14 @@ final class Peers implements Outbox {
     }
 
     private final Traffic.Side traffic;
+    private final IntUnaryOperator formatByShard;
     private final Map<String, Link> linksByName = new HashMap<>();
     private final Map<Link, String> namesByLink = new HashMap<>();
     private long accepted;
 
-    Peers(String role, Traffic traffic) {
+    /** {@code formatByShard} is one that these peers are sure to read. */
+    Peers(String role, Traffic traffic, IntUnaryOperator formatByShard) {
+        this.formatByShard = formatByShard;
         this.traffic = traffic.side(role);
     }
 
@@ -49,7 +53,7 @@ final class Peers implements Outbox {
     public void send(String peer, Message message) {
         Link link = linksByName.get(peer);
         if (link != null) {
-            byte[] frame = Wire.encode(message);
+            byte[] frame = Wire.encode(message, formatByShard.applyAsInt(message.shard()));
             if (link.send(frame)) {
                 traffic.sentBytes().inc(frame.length);
                 return;

@@ -87,10 +87,10 @@ public final class CommandCodec {
             case Command.OpenLease open ->
                 Wire.write(out.choice(Type.OPEN_LEASE).text(open.peer()), open.open());
             case Command.Renew renew ->
-                Wire.write(out.choice(Type.RENEW).text(renew.peer()), renew.renewal())
+                Wire.write(out.choice(Type.RENEW).text(renew.peer()), renew.renewal(), out.format())
                         .records(renew.allotments(), CommandCodec::writeAllotment);
             case Command.Settle settle ->
-                Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices())
+                Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices(), out.format())
                         .records(settle.findings(), Finding::write);
             case Command.Keep keep -> Wire.write(out.choice(Type.KEEP), keep.claims());
             case Command.Edit edit ->

@@ -55,6 +55,9 @@ public final class Format {
 
     // Stored bytes
 
+    /** Between broker and ledger, and in the log, notices and reports are written as differences from the one before. */
+    public static final int PACKED_MESSAGES = 4;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 4;
 

@@ -17,6 +17,7 @@ import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Message.Return;
+import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.message.Receipt;
 
 /**
@@ -45,13 +46,21 @@ public final class Wire {
         RETURN
     }
 
+    /** More than {@link MessageLimits} admits. Three bytes can stand for a notice, so a frame's size is no bound. */
+    private static final int MOST_PACKED_NOTICES = 200_000;
+
     private static final Type[] TYPES = Type.values();
     private static final Receipt[] RECEIPTS = Receipt.values();
 
     private Wire() {}
 
     public static byte[] encode(Message message) {
-        return write(new WireWriter(), message).toBytes();
+        return encode(message, Format.RECORDS);
+    }
+
+    /** For a reader that is known to have at least this format. */
+    public static byte[] encode(Message message, int readersFormat) {
+        return write(new WireWriter(), message, readersFormat).toBytes();
     }
 
     /** @throws MalformedException unless the bytes are exactly one message */
@@ -65,7 +74,14 @@ public final class Wire {
     }
 
     public static WireWriter write(WireWriter out, Message message) {
-        return out.number(Format.RECORDS).record(message, Wire::writeFields);
+        return write(out, message, Format.RECORDS);
+    }
+
+    public static WireWriter write(WireWriter out, Message message, int readersFormat) {
+        boolean packed =
+                readersFormat >= Format.PACKED_MESSAGES && (message instanceof Notices || message instanceof Renewal);
+        return out.number(packed ? Format.PACKED_MESSAGES : Format.RECORDS)
+                .record(message, (fields, _) -> writeFields(fields, message, packed));
     }
 
     public static Message read(WireReader in) {
@@ -84,20 +100,24 @@ public final class Wire {
         return read(in, true);
     }
 
-    private static WireWriter writeFields(WireWriter out, Message message) {
+    private static WireWriter writeFields(WireWriter out, Message message, boolean packed) {
         out.number(message.shard());
         return switch (message) {
             case Open open ->
                 out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
             case Opened opened -> out.choice(Type.OPENED).number(opened.nonce()).number(opened.lease());
-            case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal);
+            case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal, packed);
             case Reply reply -> writeReply(out.choice(Type.REPLY), reply);
             case Ended ended -> out.choice(Type.ENDED).number(ended.lease());
             case FetchDefinitions fetch -> out.choice(Type.FETCH_DEFINITIONS).number(fetch.after());
             case Definitions page ->
                 out.choice(Type.DEFINITIONS).number(page.after()).records(page.definitions(), Parts::writeDefinition);
-            case Notices batch ->
-                out.choice(Type.NOTICES).number(batch.batch()).records(batch.notices(), Parts::writeNotice);
+            case Notices batch -> {
+                out.choice(Type.NOTICES).number(batch.batch());
+                yield packed
+                        ? out.list(batch.notices(), new NoticeRun()::write)
+                        : out.records(batch.notices(), Parts::writeNotice);
+            }
             case Receipts batch ->
                 out.choice(Type.RECEIPTS).number(batch.batch()).list(batch.receipts(), WireWriter::choice);
             case Claims claims -> Parts.writeClaims(out.choice(Type.CLAIMS), claims);
@@ -113,6 +133,7 @@ public final class Wire {
 
     private static Message readFields(WireReader in, int format, boolean inner) {
         int shard = in.index();
+        boolean packed = format >= Format.PACKED_MESSAGES;
         return switch (in.choice(TYPES)) {
             case OPEN -> new Open(shard, in.number(), in.text(), in.text());
             case OPENED -> new Opened(shard, in.number(), in.amount());
@@ -125,7 +146,7 @@ public final class Wire {
                         in.amount(),
                         in.flag(),
                         format == Format.FIRST ? Renewal.NO_WATERMARK : in.amount(),
-                        in.records(Parts::readReport),
+                        packed ? in.list(new ReportRun()::read) : in.records(Parts::readReport),
                         in.more() ? in.number() : Renewal.NO_KEY,
                         in.more() ? in.index() : 0);
             case REPLY ->
@@ -143,7 +164,11 @@ public final class Wire {
             case ENDED -> new Ended(shard, in.amount());
             case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount());
             case DEFINITIONS -> new Definitions(shard, in.amount(), in.records(Parts::readDefinition));
-            case NOTICES -> new Notices(shard, in.number(), in.records(Parts::readNotice));
+            case NOTICES ->
+                new Notices(
+                        shard,
+                        in.number(),
+                        packed ? in.list(MOST_PACKED_NOTICES, new NoticeRun()::read) : in.records(Parts::readNotice));
             case RECEIPTS -> new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)));
             case CLAIMS -> Parts.readClaims(in, shard);
             case PERMIT_QUERY -> QuorumParts.readQuery(in, shard);
@@ -156,12 +181,15 @@ public final class Wire {
         };
     }
 
-    private static WireWriter writeRenewal(WireWriter out, Renewal renewal) {
+    private static WireWriter writeRenewal(WireWriter out, Renewal renewal, boolean packed) {
         out.number(renewal.lease()).number(renewal.sequence()).number(renewal.lastReply());
         out.number(renewal.listingsSeen()).flag(renewal.closing()).number(renewal.watermarkMillis());
-        return out.records(renewal.reports(), Parts::writeReport)
-                .number(renewal.key())
-                .number(renewal.bidders());
+        if (packed) {
+            out.list(renewal.reports(), new ReportRun()::write);
+        } else {
+            out.records(renewal.reports(), Parts::writeReport);
+        }
+        return out.number(renewal.key()).number(renewal.bidders());
     }
 
     private static WireWriter writeReply(WireWriter out, Reply reply) {

@@ -57,6 +57,20 @@ public final class WireReader {
         return (int) upTo(Integer.MAX_VALUE);
     }
 
+    public long difference() {
+        long value = number();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** It may be negative, as running totals wrap around. */
+    public long money() {
+        long value = number();
+        if (value == WireWriter.ANY_MONEY) {
+            return number();
+        }
+        return (value & 1) == 0 ? (value >>> 1) * WireWriter.CENT_OF_CPM_NANO_USD : value >>> 1;
+    }
+
     public boolean flag() {
         return upTo(1) == 1;
     }
@@ -78,7 +92,11 @@ public final class WireReader {
     }
 
     public <T> List<T> list(Function<WireReader, T> readItem) {
-        int count = length();
+        return list(Integer.MAX_VALUE, readItem);
+    }
+
+    public <T> List<T> list(int most, Function<WireReader, T> readItem) {
+        int count = (int) upTo(most, length());
         List<T> items = new ArrayList<>(Math.min(count, 4096));
         for (int i = 0; i < count; i++) {
             items.add(readItem.apply(this));
@@ -164,7 +182,10 @@ public final class WireReader {
     }
 
     private long upTo(long largest) {
-        long value = number();
+        return upTo(largest, number());
+    }
+
+    static long upTo(long largest, long value) {
         if (value < 0 || value > largest) {
             throw new MalformedException(value + " is out of range");
         }

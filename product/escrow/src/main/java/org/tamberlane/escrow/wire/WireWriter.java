@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes numbers as base-128 varints, and text, bytes, lists and records behind their length. */
 public final class WireWriter {
+    static final long CENT_OF_CPM_NANO_USD = 10_000;
+    /** Would be an uneven amount of nothing, and says that a plain number follows. */
+    static final long ANY_MONEY = 1;
+
     private static final int LONGEST_NUMBER = 10;
 
     private byte[] buffer = new byte[256];
@@ -25,6 +29,10 @@ public final class WireWriter {
     public WireWriter inFormat(int newFormat) {
         format = newFormat;
         return this;
+    }
+
+    public int format() {
+        return format;
     }
 
     /** Whether to write the fields that this format added. */
@@ -47,6 +55,19 @@ public final class WireWriter {
         return value.bitLength() < Long.SIZE
                 ? number(value.longValue())
                 : number(-1).bytes(value.toByteArray());
+    }
+
+    /** A number that is short when it is near zero, on either side. */
+    public WireWriter difference(long value) {
+        return number((value << 1) ^ (value >> (Long.SIZE - 1)));
+    }
+
+    /** Any {@code long}. It is two bytes shorter than a {@link #number} if it is whole cents of CPM, as prices mostly are. */
+    public WireWriter money(long nanoUsd) {
+        if (nanoUsd < 0) {
+            return number(ANY_MONEY).number(nanoUsd);
+        }
+        return number(nanoUsd % CENT_OF_CPM_NANO_USD == 0 ? (nanoUsd / CENT_OF_CPM_NANO_USD) << 1 : (nanoUsd << 1) | 1);
     }
 
     public WireWriter flag(boolean value) {
