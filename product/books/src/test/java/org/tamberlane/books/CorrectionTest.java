@@ -140,12 +140,10 @@ class CorrectionTest {
 
     @Test
     void aPriceCorrectsAZeroThoughBothLackTheMultiplier() {
-        var other = new Story(10);
-        Bid won = other.holder().want(1).bid();
         for (long cost : new long[] {0, 0, DOLLAR / 2, DOLLAR, 0}) {
-            other.notify(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, won, cost, 0));
+            story.notify(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cost, 0));
         }
 
-        assertThat(other.wins).map(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR / 2);
+        assertThat(story.wins).map(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR / 2);
     }
 }
