@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
@@ -33,6 +34,9 @@ public final class ReplicatedLog<R> {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(1500);
 
+    private record Members(RaftConfiguration configuration, List<String> names) {}
+
+    private volatile @Nullable Members members;
     private final RaftServer.Division division;
     private final ShardMachine<R> machine;
     private final ShardGuard guard;
@@ -188,11 +192,19 @@ public final class ReplicatedLog<R> {
     }
 
     public List<String> members() {
-        return division.getRaftConf().getCurrentPeers().stream()
-                .map(RaftPeer::getId)
-                .map(RaftPeerId::toString)
-                .sorted()
-                .toList();
+        RaftConfiguration now = division.getRaftConf();
+        Members known = members;
+        if (known == null || !known.configuration.equals(now)) {
+            known = new Members(
+                    now,
+                    now.getCurrentPeers().stream()
+                            .map(RaftPeer::getId)
+                            .map(RaftPeerId::toString)
+                            .sorted()
+                            .toList());
+            members = known;
+        }
+        return known.names;
     }
 
     boolean isAlive() {

@@ -28,7 +28,7 @@ public final class Peers {
     private volatile BiConsumer<String, Message> onMessage = (_, _) -> {};
     private final AtomicLong lastId = new AtomicLong();
 
-    private record Waiting(Link link, CompletableFuture<PeerCall> answer) {}
+    private record Waiting(Link link, CompletableFuture<byte[]> answer) {}
 
     public Peers(Node<LedgerConfig> node) {
         for (LedgerConfig peer : node.fleet().ledgers()) {
@@ -67,27 +67,36 @@ public final class Peers {
     /** Returns the answer's body. After an exception, the call may still have been carried out. */
     public byte[] call(String peer, PeerCall.Kind kind, int shard, byte[] body, Duration timeout)
             throws IOException, InterruptedException {
-        Link link = linksByName.get(peer);
-        if (link == null) {
-            throw new IOException("no link to " + peer);
-        }
-        long id = lastId.incrementAndGet();
-        Waiting waiting = new Waiting(link, new CompletableFuture<>());
-        waitingById.put(id, waiting);
+        CompletableFuture<byte[]> answer = ask(peer, kind, shard, body);
         try {
-            if (!link.send(new PeerCall(id, kind, shard, body).encode())) {
-                throw new IOException("the link to " + peer + " is closed or full");
-            }
-            PeerCall answer = waiting.answer().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-            if (answer.kind() != PeerCall.Kind.DONE) {
-                throw new IOException(peer + ": " + new String(answer.body(), StandardCharsets.UTF_8));
-            }
-            return answer.body();
-        } catch (ExecutionException | TimeoutException e) {
+            return answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(
+                    e.getCause() == null
+                            ? peer + " did not answer"
+                            : e.getCause().getMessage(),
+                    e);
+        } catch (TimeoutException e) {
             throw new IOException(peer + " did not answer", e);
         } finally {
-            waitingById.remove(id);
+            answer.cancel(false);
         }
+    }
+
+    /** As {@link #call}, without waiting. The answer comes on the links' thread. Cancel it to give up. */
+    public CompletableFuture<byte[]> ask(String peer, PeerCall.Kind kind, int shard, byte[] body) {
+        Link link = linksByName.get(peer);
+        if (link == null) {
+            return CompletableFuture.failedFuture(new IOException("no link to " + peer));
+        }
+        long id = lastId.incrementAndGet();
+        var answer = new CompletableFuture<byte[]>();
+        waitingById.put(id, new Waiting(link, answer));
+        var _ = answer.whenComplete((_, _) -> waitingById.remove(id));
+        if (!link.send(new PeerCall(id, kind, shard, body).encode())) {
+            answer.completeExceptionally(new IOException("the link to " + peer + " is closed or full"));
+        }
+        return answer;
     }
 
     /** Makes a call and ignores any answer. Returns false if the link is closed or full. */
@@ -114,8 +123,12 @@ public final class Peers {
             if (PeerCall.isOne(frame)) {
                 PeerCall answer = PeerCall.decode(frame);
                 Waiting waiting = waitingById.get(answer.id());
-                if (waiting != null) {
-                    waiting.answer().complete(answer);
+                if (waiting != null && answer.kind() == PeerCall.Kind.DONE) {
+                    waiting.answer().complete(answer.body());
+                } else if (waiting != null) {
+                    waiting.answer()
+                            .completeExceptionally(
+                                    new IOException(peer + ": " + new String(answer.body(), StandardCharsets.UTF_8)));
                 }
             } else {
                 onMessage.accept(peer, Wire.decode(frame));
@@ -128,7 +141,8 @@ public final class Peers {
             disconnectListeners.forEach(Runnable::run);
             waitingById.values().stream()
                     .filter(waiting -> waiting.link().equals(link))
-                    .forEach(waiting -> waiting.answer().completeExceptionally(new IOException("link closed")));
+                    .forEach(waiting -> waiting.answer()
+                            .completeExceptionally(new IOException("the link to " + peer + " has closed")));
         }
     }
 }

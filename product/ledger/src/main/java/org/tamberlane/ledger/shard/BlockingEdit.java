@@ -1,11 +1,11 @@
 package org.tamberlane.ledger.shard;
 
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
@@ -17,63 +17,72 @@ import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.PendingEdit.Step;
 
-/** Runs a {@link PendingEdit} for a caller that blocks. Each copy of a command is sent on a thread of its own. */
+/**
+ * Runs a {@link PendingEdit} for a caller that blocks. Its steps are taken under the endpoint's lock, by whichever thread
+ * brings news, so the caller wakes only when it can go on.
+ */
 final class BlockingEdit implements Shard.HeldEdit {
-    /** For the edit's time limits and changes of leader. Answers wake it sooner. */
-    private static final long POLL_MILLIS = 20;
-
     private final ShardBooks books;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
     private final PendingEdit edit;
-    private final Semaphore news = new Semaphore(0);
-    private final Queue<Copy> ended = new ConcurrentLinkedQueue<>();
-    private int copiesSent;
+    private @Nullable Proposal proposal;
+    private @Nullable CompletableFuture<Void> caller;
     private String lastError = "the leader did not confirm the write";
 
-    /** One sending of a command, with its answer or why it has none. */
-    private record Copy(int number, @Nullable Committed answer, String error) {}
+    /** A command, and the copies of it that have been sent. */
+    private static final class Proposal {
+        final Command command;
+        final byte[] entry;
+        final List<CompletableFuture<Committed>> copies = new ArrayList<>();
+
+        @Nullable
+        Result result;
+
+        Proposal(Command command, byte[] entry) {
+            this.command = command;
+            this.entry = entry;
+        }
+    }
 
     BlockingEdit(EditScope scope, ShardBooks books, ShardEndpoint endpoint, Submitter submitter) {
         this.books = books;
         this.endpoint = endpoint;
         this.submitter = submitter;
-        this.edit = endpoint.begin(scope, news::release);
+        this.edit = endpoint.begin(scope, this::advance);
     }
 
     @Override
     public void checkMajority() {
-        next();
+        endpoint.run(nowNanos -> {
+            if (edit.next(nowNanos) == Step.NO_MAJORITY) {
+                throw noMajority();
+            }
+        });
     }
 
     @Override
     public Result submit(Command command) {
-        byte[] entry = books.encode(List.of(command));
+        var made = new Proposal(command, books.encode(List.of(command)));
         boolean recalls = books.withBooks(now -> HoldPlan.recalls(command, now.state()));
-        endpoint.run(nowNanos -> edit.propose(entry.length, recalls, nowNanos));
-        int firstCopy = copiesSent + 1;
-        while (true) {
-            Copy copy = ended.poll();
-            if (copy == null) {
-                if (next() == Step.SEND) {
-                    send(command, entry, ++copiesSent);
-                }
-                pause();
-            } else if (copy.number >= firstCopy && copy.answer != null) {
-                return committed(copy.answer);
-            } else if (copy.number == copiesSent && copy.number >= firstCopy) {
-                lastError = copy.error;
-                endpoint.run(edit::failed);
-            }
+        try {
+            await(nowNanos -> {
+                proposal = made;
+                edit.propose(made.entry.length, recalls, nowNanos);
+            });
+        } finally {
+            endpoint.run(_ -> proposal = null);
+            made.copies.forEach(copy -> copy.cancel(false));
         }
+        if (made.result instanceof Result.Refused(String reason)) {
+            throw new Problem(Problem.Status.CONFLICT, reason);
+        }
+        return Objects.requireNonNull(made.result);
     }
 
     @Override
     public void finish() {
-        close();
-        while (next() != Step.PROCEED) {
-            pause();
-        }
+        await(edit::close);
     }
 
     @Override
@@ -81,41 +90,62 @@ final class BlockingEdit implements Shard.HeldEdit {
         endpoint.run(edit::close);
     }
 
-    private Result committed(Committed answer) {
-        endpoint.run(_ -> edit.committed(answer.position()));
-        if (answer.result() instanceof Result.Refused(String reason)) {
-            throw new Problem(Problem.Status.CONFLICT, reason);
+    /** Takes the next step, if the caller is waiting for one. Only under the endpoint's lock. */
+    void advance() {
+        CompletableFuture<Void> waiting = caller;
+        if (waiting == null || waiting.isDone()) {
+            return;
         }
-        return answer.result();
+        switch (edit.next(System.nanoTime())) {
+            case WAIT -> {}
+            case SEND -> send(Objects.requireNonNull(proposal));
+            case PROCEED -> waiting.complete(null);
+            case NO_MAJORITY -> waiting.completeExceptionally(noMajority());
+            case NO_COMMIT -> waiting.completeExceptionally(unavailable(lastError));
+        }
     }
 
-    private void send(Command command, byte[] entry, int number) {
-        Thread.startVirtualThread(() -> {
-            try {
-                ended.add(new Copy(number, submitter.submitOnce(command, entry), ""));
-            } catch (IOException | InterruptedException | RuntimeException e) {
-                ended.add(new Copy(number, null, String.valueOf(e.getMessage())));
-            }
-            news.release();
+    private void await(LongConsumer begin) {
+        var done = new CompletableFuture<Void>();
+        endpoint.run(nowNanos -> {
+            begin.accept(nowNanos);
+            caller = done;
+            advance();
+            endpoint.advanceUntil(done, this);
         });
-    }
-
-    private Step next() {
-        Step step = endpoint.next(edit);
-        return switch (step) {
-            case NO_MAJORITY -> throw unavailable("this node can't reach a majority of the replicas");
-            case NO_COMMIT -> throw unavailable(lastError);
-            case WAIT, SEND, PROCEED -> step;
-        };
-    }
-
-    private void pause() {
         try {
-            var _ = news.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            done.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof UnavailableException cause ? cause : new IllegalStateException(e);
         } catch (InterruptedException e) {
+            done.cancel(false);
             Thread.currentThread().interrupt();
             throw new UnavailableException("this node is stopping", e);
         }
+    }
+
+    private void send(Proposal sent) {
+        CompletableFuture<Committed> copy = submitter.submitOnce(sent.command, sent.entry);
+        sent.copies.add(copy);
+        int number = sent.copies.size();
+        var _ = copy.whenComplete((answer, failure) -> endpoint.run(nowNanos -> {
+            if (!sent.equals(proposal) || sent.result != null) {
+                return;
+            }
+            if (failure == null) {
+                sent.result = answer.result();
+                edit.committed(answer.position());
+                advance();
+            } else if (number == sent.copies.size()) {
+                lastError = String.valueOf(
+                        Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+                edit.failed(nowNanos);
+            }
+        }));
+    }
+
+    private UnavailableException noMajority() {
+        return unavailable("this node can't reach a majority of the replicas");
     }
 
     private UnavailableException unavailable(String reason) {

@@ -3,6 +3,7 @@ package org.tamberlane.ledger.shard;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -26,12 +27,21 @@ public final class ShardEndpoint {
     /** Several times the longest that a leader leaves between messages. */
     private static final Duration LEADER_SILENCE = Duration.ofMillis(500);
 
+    /** Holds that follow each other more closely leave together, as each write to a link costs both ends a system call. */
+    private static final Duration HOLD_GAP = Duration.ofMillis(25);
+
+    /** For the time limits of edits, and changes of leader. Answers advance them sooner. */
+    private static final Duration EDIT_CHECK = Duration.ofMillis(25);
+
+    private record Awaited(CompletableFuture<Void> done, BlockingEdit edit) {}
+
     private final String self;
 
     private final ReplicatedLog<?> log;
     private final Peers peers;
     private final ReplicaEndpoint endpoint;
     private final Future<?> ticks;
+    private final Batcher<Awaited> awaited;
 
     /** @param startNanos when this process took the data folder */
     public ShardEndpoint(
@@ -46,12 +56,16 @@ public final class ShardEndpoint {
 
         this.log = log;
         this.peers = peers;
+        this.awaited = new Batcher<>(node.links().thread(), EDIT_CHECK, this::advance);
+        var holds = new Batcher<Runnable>(node.links().thread(), HOLD_GAP, sends -> sends.forEach(Runnable::run));
         this.endpoint = new ReplicaEndpoint(
                 shard,
                 self,
                 this::view,
                 (peer, message) -> {
-                    if (peers.isConnected(peer)) {
+                    if (message instanceof Message.Hold) {
+                        holds.add(() -> peers.send(peer, message));
+                    } else if (peers.isConnected(peer)) {
                         peers.send(peer, message);
                     } else {
                         inbound.send(peer, message);
@@ -73,7 +87,7 @@ public final class ShardEndpoint {
         ticks.cancel(false);
     }
 
-    /** The edit shares the endpoint's state, so use it only through {@link #run} and {@link #next}. */
+    /** The edit shares the endpoint's state, so use it only through {@link #run}. */
     synchronized PendingEdit begin(EditScope scope, Runnable onProgress) {
         return new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
     }
@@ -83,8 +97,18 @@ public final class ShardEndpoint {
         step.accept(System.nanoTime());
     }
 
-    synchronized PendingEdit.Step next(PendingEdit edit) {
-        return edit.next(System.nanoTime());
+    /** Looks at the edit every so often, until its caller has been answered. */
+    void advanceUntil(CompletableFuture<Void> done, BlockingEdit edit) {
+        if (!done.isDone()) {
+            awaited.add(new Awaited(done, edit));
+        }
+    }
+
+    private synchronized void advance(List<Awaited> edits) {
+        for (Awaited each : edits) {
+            each.edit.advance();
+            advanceUntil(each.done, each.edit);
+        }
     }
 
     /** The leader's name, if it is this replica or this replica hears it and has a link to it. */

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -22,7 +21,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
-import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
@@ -38,6 +36,7 @@ public final class ShardLeader {
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
     private final WinFinder winFinder;
+    private final AdminEntries adminEntries;
     private final Outbox brokers;
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
@@ -60,6 +59,7 @@ public final class ShardLeader {
         this.books = books;
         this.log = log;
         this.winFinder = new WinFinder(books.winLog());
+        this.adminEntries = new AdminEntries(books, this::appendInOffice);
         this.brokers = brokers;
         this.commitSeconds = commitSeconds;
     }
@@ -88,19 +88,20 @@ public final class ShardLeader {
 
     public void close() {
         closed = true;
+        adminEntries.close();
         office = null;
     }
 
-    /** Commits one command in an entry of its own. */
-    CompletableFuture<Result> submit(Command command) {
-        Optional<String> refusal = books.withBooks(now -> CommandCheck.whyRefused(command, now.state()));
-        if (refusal.isPresent()) {
-            return CompletableFuture.completedFuture(new Result.Refused(refusal.get()));
-        }
+    /** Commits an admin's command of this size, and never waits. */
+    CompletableFuture<Result> submit(Command command, int bytes) {
+        return adminEntries.submit(command, bytes);
+    }
+
+    private CompletableFuture<List<Result>> appendInOffice(List<Command> entry) {
         Office held = office;
         return held == null
                 ? CompletableFuture.failedFuture(new IOException("this replica does not lead the shard"))
-                : append(held.term(), books.encode(List.of(command))).thenApply(List::getFirst);
+                : append(held.term(), books.encode(entry));
     }
 
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */

@@ -3,10 +3,12 @@ package org.tamberlane.ledger.shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.Result;
@@ -23,26 +25,31 @@ record Submitter(
         Peers peers,
         ShardEndpoint endpoint) {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
-    /** Tries once, through another follower if need be. After an exception the command may still commit. */
-    Committed submitOnce(Command command, byte[] entry) throws IOException, InterruptedException {
+    /**
+     * Tries once, through another follower if need be, and never waits. After a failure the command may still commit.
+     * Cancelling the result gives up on the answer.
+     */
+    CompletableFuture<Committed> submitOnce(Command command, byte[] entry) {
         String leaderName = endpoint.leaderInReach();
         if (self.equals(leaderName)) {
-            return commitHere(command);
+            return commitHere(command, entry.length);
         }
-        return Committed.decode(
-                leaderName != null
-                        ? peers.call(leaderName, PeerCall.Kind.SUBMIT, books.shard(), entry, COMMIT_TIMEOUT)
-                        : peers.call(anyPeer(), PeerCall.Kind.PASS_ON, books.shard(), entry, COMMIT_TIMEOUT));
+        String peer = leaderName != null ? leaderName : anyPeer();
+        if (peer == null) {
+            return CompletableFuture.failedFuture(new IOException("no link to any other replica"));
+        }
+        CompletableFuture<byte[]> answer = peers.ask(
+                peer, leaderName != null ? PeerCall.Kind.SUBMIT : PeerCall.Kind.PASS_ON, books.shard(), entry);
+        CompletableFuture<Committed> committed = answer.thenApply(Committed::decode);
+        var _ = committed.whenComplete((_, _) -> answer.cancel(false));
+        return committed;
     }
 
-    private String anyPeer() throws IOException {
+    private @Nullable String anyPeer() {
         List<String> others = peers.connected().stream()
                 .filter(peer -> !peer.equals(log.leader()))
                 .toList();
-        if (others.isEmpty()) {
-            throw new IOException("no link to any other replica");
-        }
-        return others.get(ThreadLocalRandom.current().nextInt(others.size()));
+        return others.isEmpty() ? null : others.get(ThreadLocalRandom.current().nextInt(others.size()));
     }
 
     byte[] passOn(byte[] command) throws IOException, InterruptedException {
@@ -56,19 +63,20 @@ record Submitter(
     }
 
     byte[] commitHere(byte[] command) throws IOException, InterruptedException {
-        return commitHere(CommandCodec.decode(command).commands().getFirst()).encode();
-    }
-
-    private Committed commitHere(Command command) throws IOException, InterruptedException {
-        if (command instanceof Command.WallTime time) {
-            leader.report(time);
-            return new Committed(Result.DONE, books.feedPosition());
-        }
         try {
-            Result result = leader.submit(command).get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-            return new Committed(result, books.feedPosition());
+            return commitHere(CommandCodec.decode(command).commands().getFirst(), command.length)
+                    .get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .encode();
         } catch (ExecutionException | TimeoutException e) {
             throw new IOException("the leader did not confirm the write", e);
         }
+    }
+
+    private CompletableFuture<Committed> commitHere(Command command, int bytes) {
+        if (command instanceof Command.WallTime time) {
+            leader.report(time);
+            return CompletableFuture.completedFuture(new Committed(Result.DONE, books.feedPosition()));
+        }
+        return leader.submit(command, bytes).thenApply(result -> new Committed(result, books.feedPosition()));
     }
 }
