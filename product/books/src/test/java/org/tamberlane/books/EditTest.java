@@ -8,13 +8,19 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.command.WriteOutcome.Kind;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.wire.Format;
 
 class EditTest {
     private final Story story = new Story(10);
@@ -57,6 +63,26 @@ class EditTest {
                 .singleElement()
                 .matches(definition ->
                         definition.sequence() == story.book().listing().revision());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Format.RECORDS, Format.LISTED_PRICES})
+    void aNewPriceIsListedAndNeedsADefinitionOnlyBeforeItsFormat(int format) {
+        var priced = new Story(10, format);
+        Listing before = priced.book().listing();
+        Campaign dearer = campaign(10).withOffer(campaign(10).offer().withBidCpm(Money.parse("7")));
+
+        priced.put(dearer);
+
+        Listing after = priced.book().listing();
+        assertThat(after.sequence()).isGreaterThan(before.sequence());
+        assertThat(after.bidNanoUsd()).isEqualTo(7_000_000);
+        assertThat(after.revision() == before.revision()).isEqualTo(format == Format.LISTED_PRICES);
+        assertThat(priced.book().campaign().sameSettings(dearer)).isTrue();
+        assertThat(priced.books.state().definitions(new FetchDefinitions(0, 0)).definitions())
+                .singleElement()
+                .matches(definition ->
+                        CampaignCodec.decodeOffer(definition.offer()).equals(dearer.offer()));
     }
 
     @Test

@@ -52,6 +52,7 @@ final class CampaignModel {
     final String id;
     final int shard;
     final Limit total = new Limit();
+    final Limit price = new Limit();
 
     /** 1 while the campaign may bid, and 0 while it is paused. */
     final Limit active = new Limit();
@@ -70,6 +71,7 @@ final class CampaignModel {
 
     void edit(Campaign edited, long nowMillis) {
         campaign = edited;
+        price.set(edited.offer().bidCostNanoUsd(), nowMillis);
         total.set(
                 edited.totalBudget() == null
                         ? Long.MAX_VALUE

@@ -74,6 +74,8 @@ public final class ExchangeBooks implements Observer {
         cuts.checkBid(campaign, day);
         checkRecent(day.budget.millisSinceItAllowed(day.chargedNanoUsd + day.atRiskNanoUsd, now), id, "daily budget");
         checkRecent(campaign.total.millisSinceItAllowed(campaign.lifetimeExposureNanoUsd(), now), id, "total budget");
+        long priceNanoUsd = bid.reservedNanoUsd() / (bid.quantityMillionths() / 1_000_000);
+        checkRecent(campaign.price.millisSinceItAllowed(priceNanoUsd, now), id, "price");
         checkRecent(campaign.active.millisSinceItAllowed(1, now), id, "status");
         checkRecent(bidding.get(bid.shard()).millisSinceItAllowed(1, now), id, "stop switch");
         checkRecent(Math.max(0, now - day.endedMillis), id, "date");

@@ -51,6 +51,9 @@ final class BooksMutants {
                                 new Edit(TIMELINE, "openUntilMillis(period) < thenMillis", "false"))
                         .in(Scenario.WINDOWS),
                 new Mutant(
+                        "a new price is listed",
+                        new Edit("books/state/CampaignTable", "|| book.terms.bidNanoUsd() != before.bidNanoUsd()", "")),
+                new Mutant(
                         "an edit counts once",
                         new Edit(SHARD_STATE, "recentEdits.once(edit.key(),", "recentEdits.once(Command.NO_KEY,")),
                 new Mutant(

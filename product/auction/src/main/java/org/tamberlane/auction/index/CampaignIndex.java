@@ -1,5 +1,6 @@
 package org.tamberlane.auction.index;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -73,11 +74,30 @@ public final class CampaignIndex<T> {
             }
             changedSlots.set(change.slot());
         }
+        return replacing(changedSlots, new ArrayList<>(addedBySlot.values()));
+    }
+
+    /** This index with other prices in the first {@code count} of some slots. An empty slot stays so. */
+    public CampaignIndex<T> repriced(int[] slots, long[] cpmNanoUsd, int count) {
+        var changedSlots = new BitSet();
+        var cpmBySlot = new Int2LongOpenHashMap(count);
+        for (int i = 0; i < count; i++) {
+            changedSlots.set(slots[i]);
+            cpmBySlot.put(slots[i], cpmNanoUsd[i]);
+        }
+        List<IndexedCampaign<T>> top = new ArrayList<>(count);
+        for (Layer<T> layer : layers) {
+            layer.forEachIn(changedSlots, each -> top.add(new IndexedCampaign<>(each, cpmBySlot.get(each.slot()))));
+        }
+        return replacing(changedSlots, top);
+    }
+
+    private CampaignIndex<T> replacing(BitSet changedSlots, List<IndexedCampaign<T>> top) {
         List<Layer<T>> kept = new ArrayList<>();
         for (Layer<T> layer : layers) {
             kept.add(layer.without(changedSlots));
         }
-        List<IndexedCampaign<T>> top = new ArrayList<>(addedBySlot.values());
+
         while (!kept.isEmpty() && kept.getLast().size <= Math.max(SMALL_LAYER, LAYER_RATIO * top.size())) {
             kept.removeLast().addTo(top);
         }

@@ -48,6 +48,19 @@ public final class IndexedCampaign<T> {
         texts = new AdTexts(offer.id(), offer.creatives());
     }
 
+    /** The same campaign at another price. It shares all that was prepared. */
+    IndexedCampaign(IndexedCampaign<T> same, long cpmNanoUsd) {
+        attachment = same.attachment;
+        rules = new CampaignRules(same.rules, cpmNanoUsd);
+        texts = same.texts;
+        rank = Rank.of(cpmNanoUsd, same.slot());
+        signature = same.signature;
+        fingerprints = same.fingerprints;
+        anchorCount = same.anchorCount;
+        anchorList = same.anchorList;
+        pairedList = same.pairedList;
+    }
+
     /** The key of a segment seen on a property. */
     static long pair(long property, long segment) {
         return property * 31 + segment;

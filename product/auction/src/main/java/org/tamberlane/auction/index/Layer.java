@@ -2,6 +2,7 @@ package org.tamberlane.auction.index;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Campaigns that were filed together, dearest first, less those that have been replaced since. Immutable. */
 final class Layer<T> {
@@ -58,6 +59,17 @@ final class Layer<T> {
         for (IndexedCampaign<T> campaign : byOrdinal) {
             if (!isReplaced(campaign.slot())) {
                 campaigns.add(campaign);
+            }
+        }
+    }
+
+    /** Visits those in some slots that have not been replaced. */
+    void forEachIn(BitSet someSlots, Consumer<IndexedCampaign<T>> visit) {
+        if (slots.intersects(someSlots)) {
+            for (IndexedCampaign<T> campaign : byOrdinal) {
+                if (someSlots.get(campaign.slot()) && !isReplaced(campaign.slot())) {
+                    visit.accept(campaign);
+                }
             }
         }
     }

@@ -42,6 +42,16 @@ public final class CampaignRules {
         nativeAssets = nativeAssets(creatives);
     }
 
+    /** The same rules at another price. */
+    public CampaignRules(CampaignRules same, long cpmNanoUsd) {
+        this.words = same.words;
+        this.firstAd = same.firstAd;
+        this.cpmNanoUsd = cpmNanoUsd;
+        this.namesDeals = same.namesDeals;
+        this.zone = same.zone;
+        this.nativeAssets = same.nativeAssets;
+    }
+
     /** Where one of the {@link Audience}'s lists starts in the words, or -1 if the campaign has none such. */
     public int find(int list) {
         return Clauses.find(list, words, 0, firstAd);

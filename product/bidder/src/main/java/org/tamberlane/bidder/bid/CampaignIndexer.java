@@ -1,17 +1,21 @@
 package org.tamberlane.bidder.bid;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
@@ -26,13 +30,21 @@ public final class CampaignIndexer {
     /** Edits this far apart are not of one bulk edit. */
     private static final long QUIET_MILLIS = 1_000;
 
+    /** So long a run of definitions keeps new prices, and smaller definitions, waiting. */
+    private static final long RUN_NANOS = 40_000_000;
+
+    private static final int SMALL_BYTES = 16 << 10;
+
     private final int shards;
     private final Executor indexer;
     private final Executor afterQuiet;
     private final Object building = new Object();
     private final AtomicLong finishedRuns = new AtomicLong();
     private final FundedSlots funded = new FundedSlots();
-    private final Map<Integer, Pending> pendingBySlot = new HashMap<>();
+    private final Prices prices = new Prices();
+    private final Object queue = new Object();
+    private final SequencedMap<Integer, Pending> smallBySlot = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
     private volatile boolean indexing;
     private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
 
@@ -51,6 +63,13 @@ public final class CampaignIndexer {
             }
 
             @Override
+            public void priced(int campaign, long nanoUsd) {
+                if (prices.list(slot(shard, campaign), 1_000 * nanoUsd)) {
+                    startIndexing();
+                }
+            }
+
+            @Override
             public void worthTrying(int campaign) {
                 funded.markWorthTrying(slot(shard, campaign));
             }
@@ -66,7 +85,7 @@ public final class CampaignIndexer {
         return index;
     }
 
-    /** Whether every definition received is in the index. */
+    /** Whether every definition and price received is in the index. */
     public boolean isIndexed() {
         return !indexing;
     }
@@ -82,9 +101,24 @@ public final class CampaignIndexer {
         return funded;
     }
 
+    Prices prices() {
+        return prices;
+    }
+
     private void define(int shard, List<Definition> definitions) {
-        synchronized (pendingBySlot) {
-            definitions.forEach(each -> pendingBySlot.put(slot(shard, each.campaign()), new Pending(shard, each)));
+        synchronized (queue) {
+            for (Definition each : definitions) {
+                int slot = slot(shard, each.campaign());
+                boolean small = each.offer().length <= SMALL_BYTES;
+                (small ? largeBySlot : smallBySlot).remove(slot);
+                (small ? smallBySlot : largeBySlot).put(slot, new Pending(shard, each));
+            }
+        }
+        startIndexing();
+    }
+
+    private void startIndexing() {
+        synchronized (queue) {
             if (!indexing) {
                 indexing = true;
                 indexer.execute(this::indexPending);
@@ -93,15 +127,9 @@ public final class CampaignIndexer {
     }
 
     private void indexPending() {
-        for (List<Pending> batch = takePending(); !batch.isEmpty(); batch = takePending()) {
-            List<Pending> changes = batch;
-            synchronized (building) {
-                index = index.with(() -> changes.stream().map(this::entry).iterator());
-            }
-            for (Pending each : batch) {
-                Definition definition = each.definition();
-                funded.indexed(slot(each.shard(), definition.campaign()), definition.sequence());
-            }
+        while (hasWork()) {
+            reprice();
+            indexSome();
         }
         long run = finishedRuns.incrementAndGet();
         afterQuiet.execute(() -> tidyIfLatest(run));
@@ -113,12 +141,45 @@ public final class CampaignIndexer {
         }
     }
 
-    private List<Pending> takePending() {
-        synchronized (pendingBySlot) {
-            List<Pending> batch = new ArrayList<>(pendingBySlot.values());
-            pendingBySlot.clear();
-            indexing = !batch.isEmpty();
-            return batch;
+    private boolean hasWork() {
+        synchronized (queue) {
+            indexing = !smallBySlot.isEmpty() || !largeBySlot.isEmpty() || prices.anyChanged();
+            return indexing;
+        }
+    }
+
+    private void reprice() {
+        Prices.Batch batch = prices.takeChanged();
+        if (batch.slots().length > 0) {
+            synchronized (building) {
+                index = index.repriced(batch.slots(), batch.cpmNanoUsd(), batch.slots().length);
+            }
+            prices.applied(batch);
+        }
+    }
+
+    private void indexSome() {
+        Pending first = takePending();
+        if (first == null) {
+            return;
+        }
+        List<Listed> done = new ArrayList<>();
+        long untilNanos = System.nanoTime() + RUN_NANOS;
+        Iterable<CampaignIndex.Entry<Listed>> entries = () -> Stream.iterate(
+                        first, Objects::nonNull, _ -> System.nanoTime() - untilNanos < 0 ? takePending() : null)
+                .map(this::entry)
+                .peek(entry -> done.add(entry.attachment()))
+                .iterator();
+        synchronized (building) {
+            index = index.with(entries);
+        }
+        done.forEach(each -> funded.indexed(each.slot(), each.revision()));
+    }
+
+    private @Nullable Pending takePending() {
+        synchronized (queue) {
+            Map.Entry<Integer, Pending> next = (smallBySlot.isEmpty() ? largeBySlot : smallBySlot).pollFirstEntry();
+            return next == null ? null : next.getValue();
         }
     }
 
@@ -126,15 +187,16 @@ public final class CampaignIndexer {
         Definition definition = pending.definition();
         int slot = slot(pending.shard(), definition.campaign());
         var listed = new Listed(pending.shard(), definition.campaign(), slot, definition.sequence());
-        return new CampaignIndex.Entry<>(slot, listed, offerOf(pending));
+        return new CampaignIndex.Entry<>(slot, listed, offerOf(pending, slot));
     }
 
     /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
-    private static @Nullable Offer offerOf(Pending pending) {
+    private @Nullable Offer offerOf(Pending pending, int slot) {
         try {
             Offer offer = CampaignCodec.decodeOffer(pending.definition().offer());
             var _ = offer.zoneRules(); // Throws if this node lacks the zone.
-            return offer;
+            return offer.withBidCpm(
+                    new Money(prices.forDefinition(slot, offer.bidCpm().nanoUsd())));
         } catch (RuntimeException e) {
             LOG.error(
                     "Cannot read campaign {} of shard {}", pending.definition().campaign(), pending.shard(), e);

@@ -122,7 +122,7 @@ final class Reservations implements Buyer<Listed> {
     public boolean reserve(Bid<Listed> bid) {
         Listed campaign = bid.campaign();
         Permit permit = permitByShard[campaign.shard()];
-        if (permit == null) {
+        if (permit == null || parts.campaigns().prices().isOverdue(campaign.slot(), nowNanos)) {
             return false;
         }
         Slice slice = permit.reserve(campaign.number(), campaign.revision(), bid.costNanoUsd());

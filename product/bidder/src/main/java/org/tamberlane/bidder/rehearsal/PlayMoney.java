@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -66,6 +67,12 @@ public final class PlayMoney {
         definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
         listings.add(
                 new Listing(sequence, campaign, 1, 0, true, sequence, offer.bidCostNanoUsd(), isShort(campaign), 0, 1));
+    }
+
+    /** Lists the campaign at another price, under the same definition. */
+    public void reprice(int campaign, long bidNanoUsd) {
+        long revision = Objects.requireNonNull(definitions.get(campaign)).sequence();
+        listings.add(new Listing(++lastSequence, campaign, 1, 0, true, revision, bidNanoUsd, isShort(campaign), 0, 1));
     }
 
     /** What the wallet has reported as used, over all campaigns. */

@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.crypto.Mac;
@@ -47,7 +49,8 @@ class RouterTest {
     private static final String BODY = """
             {"id": "r", "tmax": 60000, "imp": [{"id": "1", "banner": {"w": 1, "h": 1}}]}""";
 
-    private final CampaignIndexer campaigns = new CampaignIndexer(1, Runnable::run);
+    private volatile Executor indexer = Runnable::run;
+    private final CampaignIndexer campaigns = new CampaignIndexer(1, task -> indexer.execute(task));
     private final PlayMoney money =
             new PlayMoney(List.of(CampaignJson.parse(CAMPAIGN).offer()), campaigns.listenerFor(0));
     private Settings settings = settings("old+key", "new-key");
@@ -100,6 +103,32 @@ class RouterTest {
         assertThat(sent).isPositive();
         assertThat(money.usedNanoUsd()).isEqualTo(sent * BID_NANO_USD);
         assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(200);
+    }
+
+    @Test
+    void aNewPriceIsBidAndReservedWithoutANewDefinition() throws Exception {
+        money.reprice(0, 1_000_000);
+        renew(Stops.NONE);
+
+        assertThat(priceOf(post(URL, "", BODY, new Client()))).isEqualTo(1);
+        renew(Stops.NONE);
+        assertThat(money.usedNanoUsd()).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void anOldPriceIsNotBidForLongWhileTheIndexIsBehind() throws Exception {
+        List<Runnable> stuck = new CopyOnWriteArrayList<>();
+        indexer = stuck::add;
+        money.reprice(0, 1_000_000);
+        renew(Stops.NONE);
+        Thread.sleep(200);
+        renew(Stops.NONE);
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
+
+        stuck.forEach(Runnable::run);
+
+        renew(Stops.NONE);
+        assertThat(priceOf(post(URL, "", BODY, new Client()))).isEqualTo(1);
     }
 
     @Test
@@ -198,6 +227,13 @@ class RouterTest {
             Thread.sleep(50);
         }
         assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
+    }
+
+    private static double priceOf(Client answered) throws Exception {
+        return new ObjectMapper()
+                .readTree(answered.body)
+                .at("/seatbid/0/bid/0/price")
+                .asDouble();
     }
 
     private void renew(Stops stops) throws InterruptedException {

@@ -18,6 +18,7 @@ import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Listing;
@@ -184,7 +185,11 @@ final class CampaignTable {
         if (before.pacing() == Campaign.Pacing.ASAP) {
             today.planMark = null;
         }
-        if (!Arrays.equals(offer, book.definition.offer())) {
+        if (timeline.format() >= Format.LISTED_PRICES
+                && CampaignCodec.sameButForPrice(offer, book.definition.offer())) {
+            book.definition = new Definition(book.definition.sequence(), book.number(), offer);
+            definitions.amend(book.definition);
+        } else if (!Arrays.equals(offer, book.definition.offer())) {
             define(book, offer);
         }
         // Tomorrow was opened by the old zone's rules.
@@ -259,7 +264,9 @@ final class CampaignTable {
         long nextDayMillis = book.days.tomorrow() == null ? 0 : book.today().endMillis;
         boolean redated = open && (book.today().epochDay() != before.day() || nextDayMillis != before.nextDayMillis());
         book.listedWallMillis = timeline.wallMillis();
-        if (newGeneration || redated || open != before.open() || book.definition.sequence() != before.revision()) {
+        boolean redefined =
+                book.definition.sequence() != before.revision() || book.terms.bidNanoUsd() != before.bidNanoUsd();
+        if (newGeneration || redated || open != before.open() || redefined) {
             book.listing = new Listing(
                     ++sequence,
                     book.number(),

@@ -91,6 +91,15 @@ public final class CampaignCodec {
         return in.position();
     }
 
+    /** Whether two encoded offers differ in nothing but their prices. */
+    public static boolean sameButForPrice(byte[] one, byte[] other) {
+        var in = new ByteSource(one);
+        Offer outline = getOutline(in);
+        return one.length == other.length
+                && outline.equals(decodeOutline(other).withBidCpm(outline.bidCpm()))
+                && Arrays.equals(one, in.position(), one.length, other, in.position(), other.length);
+    }
+
     /** An encoded offer's targeting and creatives, under another outline. */
     static byte[] replaceOutline(byte[] offer, Offer outline) {
         var in = new ByteSource(offer);

@@ -40,6 +40,12 @@ public final class Feed<T extends Feed.Item> {
         return true;
     }
 
+    /** Changes an item that the feed has, under the same sequence, so a reader that has passed it is not told. */
+    public void amend(T item) {
+        byCampaign.put(item.campaign(), item);
+        bySequence.put(item.sequence(), item);
+    }
+
     public @Nullable T get(int campaign) {
         return byCampaign.get(campaign);
     }

@@ -15,6 +15,9 @@ public final class Format {
 
     // Edits and campaigns
 
+    /** An edit of only the price makes a new listing, and no new definition. */
+    public static final int LISTED_PRICES = 4;
+
     // Days and windows
 
     /** A day shares its money with one later day at a time. */
