@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.http.HeldResponses.Held;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
@@ -26,11 +25,10 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     private final Worker worker;
     private final ClientSocket socket;
+    private final Outbox outbox;
 
     /** Present while there are bytes to serve. */
     private @Nullable RequestReader reader;
-    /** The latest answer, if it has a deadline. It leaves with the rest of the round's. */
-    private @Nullable Held held;
 
     private @Nullable Place firstWaiting;
     private @Nullable Place lastWaiting;
@@ -53,6 +51,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     Connection(Worker worker, ClientSocket socket) {
         this.worker = worker;
         this.socket = socket;
+        outbox = new Outbox(worker.output, socket);
     }
 
     @Override
@@ -106,7 +105,6 @@ final class Connection implements ClientSocket.Listener, Responder {
     }
 
     private void handle(Request request, RequestReader requests) {
-        sendHeld();
         worker.clock.countRequest();
         acceptsGzip = request.acceptsGzip();
         receivedMillis = request.receivedMillis();
@@ -159,9 +157,8 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     @Override
     public void send(Answer answer) {
-        sendHeld();
         if (waiting == 0) {
-            socket.write(answer.bytes(ending));
+            outbox.add(answer.bytes(ending));
         } else {
             addPlace().answer = answer;
         }
@@ -169,27 +166,21 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     @Override
     public void sendBefore(long deadlineNanos, ByteBuffer json, Outcome outcome) {
+        boolean added = false;
         try {
             if (waiting == 0) {
                 long deadlineMillis = receivedMillis == Request.NOT_STAMPED
                         ? Request.NOT_STAMPED
                         : receivedMillis + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
-                held = worker.responses.hold(json, acceptsGzip, ending, deadlineNanos, deadlineMillis, outcome);
+                outbox.add(json, acceptsGzip, ending, deadlineNanos, deadlineMillis, outcome);
+                added = true;
             } else {
                 send(Answer.NO_CONTENT);
             }
         } finally {
-            if (held == null) {
+            if (!added) {
                 outcome.accept(false);
             }
-        }
-    }
-
-    private void sendHeld() {
-        Held response = held;
-        held = null;
-        if (response != null && !worker.responses.send(response, socket)) {
-            socket.write(Answer.NO_CONTENT.bytes(response.last()));
         }
     }
 
@@ -219,7 +210,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     void writeWaiting() {
         writeQueued = false;
         while (firstWaiting != null && firstWaiting.answer != null) {
-            socket.write(firstWaiting.answer.bytes(firstWaiting.last));
+            outbox.add(firstWaiting.answer.bytes(firstWaiting.last));
             firstWaiting = firstWaiting.next;
             waiting--;
         }
@@ -238,8 +229,7 @@ final class Connection implements ClientSocket.Listener, Responder {
         if (serving) {
             return;
         }
-        sendHeld();
-        socket.flush();
+        outbox.flush();
         if (!socket.isOpen()) {
             return;
         }
@@ -276,7 +266,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     @Override
     public void closed() {
         ending = true;
-        sendHeld(); // It can't be sent any more, but its outcome must be told.
+        outbox.flush(); // Nothing can be sent any more, but the outcomes must be told.
         returnReader();
         worker.forget(this);
     }

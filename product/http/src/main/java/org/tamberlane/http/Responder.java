@@ -25,7 +25,7 @@ public interface Responder {
     void send(Answer answer);
 
     /**
-     * Answers 200 with this JSON body, which is copied. If the deadline passes first, or the body would have to wait
+     * Answers 200 with this JSON body, which is copied from its array. If the deadline passes first, or the body would have to wait
      * behind other bytes, it answers 204 instead. Either happens before the event loop next polls.
      *
      * @param outcome hears which, exactly once and on this thread, even if this throws

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.Gathering;
 import org.tamberlane.http.arrival.PollClock;
@@ -26,6 +27,8 @@ import org.tamberlane.http.socket.ChannelSocket;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.socket.DirectSocket;
 import org.tamberlane.http.socket.Rounds;
+import org.tamberlane.http.tls.Session;
+import org.tamberlane.http.tls.TlsSocket;
 
 /** One event loop, and what its connections share. Only the loop's thread touches the buffers. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -33,7 +36,9 @@ final class Worker {
     private static final int READ_BYTES = 64 * 1024;
     private static final long UNFINISHED_REQUEST_BYTES = 64L << 20;
     /** The most by which a request on an idle loop is taken for older than it is. */
-    private static final Duration TICK = Duration.ofMillis(2);
+    private static final Duration TICK = Duration.ofMillis(4);
+
+    private static final long LEAST_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final Duration LONGEST_SWEEP_GAP = Duration.ofSeconds(1);
 
@@ -44,12 +49,13 @@ final class Worker {
     final PollClock clock = new PollClock(System::nanoTime);
     final IoEventLoop loop = startLoop();
     final byte[] input = new byte[READ_BYTES];
-    final HeldResponses responses = new HeldResponses();
+    final Outbox.Shared output = new Outbox.Shared();
     final RequestHandler handler;
 
     private final ListenerSettings settings;
     private final BufferBudget budget;
     private final @Nullable DeadlineRing ring;
+    private final TlsSocket.Buffers tlsBuffers = new TlsSocket.Buffers();
     private final Gunzip gunzip = new Gunzip();
     private final Set<Connection> connections = new HashSet<>();
     private @Nullable RequestReader spareReader;
@@ -60,6 +66,7 @@ final class Worker {
         budget =
                 new BufferBudget(Math.max(UNFINISHED_REQUEST_BYTES / settings.threads(), 4L * settings.maxBodyBytes()));
         handler = handlers.apply(loop);
+        Transport.tickEvery(TICK, loop);
         ring = settings.kernelGuard()
                 ? loop.submit(DeadlineRing::open).syncUninterruptibly().getNow().orElse(null)
                 : null;
@@ -74,17 +81,27 @@ final class Worker {
             rounds.serve(); // Before the next poll, as the clock assumes.
             return gathering.calculateStrategy(pollNow, hasTasks);
         };
-        return Transport.startLoop("http", turn, TICK);
+        // Tasks answer notices, and open and close connections. A burst of them gets only a share of each turn.
+        return Transport.startLoop("http", turn, () -> Math.max(LEAST_TASK_NANOS, clock.lastTurnNanos() / 3));
     }
 
     /** Takes over a connection that was not yet in the accept queue at {@code earliestArrivalNanos}. */
     void adopt(Channel channel, long earliestArrivalNanos) {
+        adopt(channel, earliestArrivalNanos, socket -> socket);
+    }
+
+    void adopt(Channel channel, Session session) {
+        adopt(channel, session.earliestArrivalNanos(), socket -> new TlsSocket(socket, session, tlsBuffers));
+    }
+
+    private void adopt(Channel channel, long earliestArrivalNanos, UnaryOperator<ClientSocket> layer) {
         connectionCount.incrementAndGet();
         loop.execute(() -> {
             var arrivals = new SocketClock(clock, earliestArrivalNanos, System.nanoTime());
-            ClientSocket socket = settings.tls() == null && channel instanceof UnixChannel unix
-                    ? new DirectSocket((Socket) unix.fd(), loop, rounds, arrivals, ring)
-                    : new ChannelSocket(channel, loop, arrivals, ring, settings.tls());
+            ClientSocket socket = layer.apply(
+                    channel instanceof UnixChannel unix
+                            ? new DirectSocket((Socket) unix.fd(), loop, rounds, arrivals, ring)
+                            : new ChannelSocket(channel, loop, arrivals));
             var connection = new Connection(this, socket);
             connections.add(connection);
             socket.open(connection);
@@ -129,7 +146,9 @@ final class Worker {
         loop.submit(() -> List.copyOf(connections).forEach(Connection::writeWaiting))
                 .awaitUninterruptibly();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        responses.close();
+        output.close();
+        rounds.close();
+        tlsBuffers.close();
         if (ring != null) {
             ring.close();
         }

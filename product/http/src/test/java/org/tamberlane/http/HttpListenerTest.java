@@ -3,6 +3,7 @@ package org.tamberlane.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.tamberlane.http.RawClient.post;
 
 import io.netty.handler.ssl.SslContext;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +158,45 @@ class HttpListenerTest {
                         .read()
                         .body())
                 .isEqualTo("x");
+    }
+
+    @Test
+    void takesAGzipBodyOfSeveralMembersAndLeavesASmallAnswerPlain() throws Exception {
+        String headers = "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n";
+        RawClient client = connect().send(post("/echo/60000", headers, gzip("a") + gzip("") + gzip("b") + "\n"));
+        assertThat(client.read().body()).isEqualTo("ab");
+        for (String broken :
+                List.of("", gzip("abc").substring(0, 20), gzip("a") + gzip("b").substring(0, 12))) {
+            assertThat(client.send(post("/echo/60000", headers, broken)).read().status())
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
+    void aFailedOrStalledHandshakeAffectsNobodyElse() throws Exception {
+        assumeTrue(https);
+        try (var stalled = new RawClient(connectTcp());
+                var plain = new RawClient(connectTcp())) {
+            stalled.send("\026\003\001");
+            plain.send("GET / HTTP/1.1\r\n\r\n").bytesUntilClosed();
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        }
+        while (listener.connections() != 1) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void speaksBothVersionsOfTlsAndFollowsAKeyUpdate() throws Exception {
+        assumeTrue(https);
+        RawClient old = connect();
+        ((SSLSocket) old.socket).setEnabledProtocols(new String[] {"TLSv1.2"});
+        assertThat(old.send(echo("a")).read().body()).isEqualTo("a");
+
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        ((SSLSocket) client.socket).startHandshake();
+        assertThat(client.send(echo("b")).read().body()).isEqualTo("b");
     }
 
     @Test
@@ -341,9 +382,12 @@ class HttpListenerTest {
                 new ListenerSettings(address, tls, 1, MAX_BODY_BYTES, idleTimeout, kernelGuard), loop -> this::handle);
     }
 
+    private Socket connectTcp() throws IOException {
+        return new Socket(listener.address().getAddress(), listener.address().getPort());
+    }
+
     private RawClient connect() throws Exception {
-        Socket socket =
-                new Socket(listener.address().getAddress(), listener.address().getPort());
+        Socket socket = connectTcp();
         tcpSockets.add(socket);
         if (https) {
             SSLContext tls = SSLContext.getInstance("TLS");

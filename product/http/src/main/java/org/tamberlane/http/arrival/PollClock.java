@@ -46,6 +46,15 @@ public final class PollClock implements SelectStrategy {
         requestsThisTurn++;
     }
 
+    int requestsThisTurn() {
+        return requestsThisTurn;
+    }
+
+    /** How long the requests of this turn took to arrive. */
+    public long lastTurnNanos() {
+        return lastPollNanos - emptyAtNanos;
+    }
+
     /** Whether this turn and the one before had so many requests that a wait was a queue, and not only a pause. */
     public boolean hasQueue() {
         return requestsThisTurn + requestsLastTurn >= QUEUE_REQUESTS;

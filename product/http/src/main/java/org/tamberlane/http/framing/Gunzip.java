@@ -1,30 +1,42 @@
 package org.tamberlane.http.framing;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import com.fulcrumgenomics.jlibdeflate.DecompressionResult;
+import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
+import com.fulcrumgenomics.jlibdeflate.LibdeflateException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 
 /** Decompresses one thread's request bodies, into one buffer. */
 public final class Gunzip {
-    private byte[] plain = new byte[16 * 1024];
+    private final LibdeflateDecompressor decompressor = new LibdeflateDecompressor();
+    private byte[] plain = new byte[32 * 1024];
 
-    /** The result is valid until the next call. */
+    /** The result is valid until the next call. Bytes after the last gzip member are ignored, as gzip(1) does. */
     ByteBuffer decompress(byte[] bytes, int from, int to, int maxBytes) throws RefusedException {
-        try (var gzip =
-                new GZIPInputStream(new ByteArrayInputStream(bytes, from, to - from), Math.clamp(to - from, 1, 4096))) {
-            int length = gzip.readNBytes(plain, 0, plain.length);
-            while (length == plain.length && length <= maxBytes) {
-                plain = Arrays.copyOf(plain, Math.min(2 * length, maxBytes + 1));
-                length += gzip.readNBytes(plain, length, plain.length - length);
+        int length = 0;
+        do {
+            DecompressionResult member = decompressMember(bytes, from, to, length, maxBytes);
+            from += member.inputBytesConsumed();
+            length += member.outputBytesProduced();
+        } while (to - from >= 2 && bytes[from] == 0x1f && bytes[from + 1] == (byte) 0x8b);
+        return ByteBuffer.wrap(plain, 0, length);
+    }
+
+    private DecompressionResult decompressMember(byte[] bytes, int from, int to, int at, int maxBytes)
+            throws RefusedException {
+        while (true) {
+            try {
+                return decompressor.gzipDecompressEx(
+                        bytes, from, to - from, plain, at, Math.min(plain.length, maxBytes) - at);
+            } catch (LibdeflateException e) {
+                if (!String.valueOf(e.getMessage()).contains("too small")) { // The library has no error codes.
+                    throw new RefusedException(Refusal.CORRUPT_GZIP);
+                }
+                if (plain.length >= maxBytes) {
+                    throw new RefusedException(Refusal.BODY_TOO_LARGE);
+                }
+                plain = Arrays.copyOf(plain, maxBytes);
             }
-            if (length > maxBytes) {
-                throw new RefusedException(Refusal.BODY_TOO_LARGE);
-            }
-            return ByteBuffer.wrap(plain, 0, length);
-        } catch (IOException e) {
-            throw new RefusedException(Refusal.CORRUPT_GZIP);
         }
     }
 }

@@ -2,34 +2,34 @@ package org.tamberlane.http.framing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fulcrumgenomics.jlibdeflate.LibdeflateCompressor;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
-import java.util.zip.Deflater;
 
-/** Encodes 200 responses for one thread. It keeps its deflater, whose set-up costs more than compressing a bid. */
+/** Encodes 200 responses for one thread. */
 public final class JsonResponseEncoder implements AutoCloseable {
+    /** Compression would save a smaller body one packet at most, and cost more than sending that packet. */
+    private static final int LEAST_GZIPPED_BYTES = 2048;
+
     private static final byte[] HEAD =
             ascii("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: ");
     private static final byte[] GZIP = ascii("\r\nContent-Encoding: gzip");
     private static final byte[] DEADLINE = ascii("\r\nTamberlane-Deadline: ");
     private static final byte[] CLOSE = ascii("\r\nConnection: close");
     private static final byte[] HEAD_END = ascii("\r\n\r\n");
-    private static final byte[] GZIP_MEMBER_HEADER = {0x1f, (byte) 0x8b, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, -1};
-    private static final int DEFLATE_STEP_BYTES = 4096;
 
-    private final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
-    private final CRC32 checksum = new CRC32();
-    private final ByteBuf compressed = Unpooled.buffer();
+    private final LibdeflateCompressor compressor = new LibdeflateCompressor(1);
+    private byte[] compressed = {};
 
     /**
      * Appends the response to {@code out}.
      *
+     * @param json backed by an array
      * @param last announces that the connection closes after it
      * @param deadlineMillis for the load balancer to check on its own clock, or {@link Request#NOT_STAMPED}
      */
-    public void encode(ByteBuffer json, boolean gzip, boolean last, long deadlineMillis, ByteBuf out) {
+    public void encode(ByteBuffer json, boolean acceptsGzip, boolean last, long deadlineMillis, ByteBuf out) {
+        boolean gzip = acceptsGzip && json.remaining() >= LEAST_GZIPPED_BYTES;
         ByteBuffer body = gzip ? compress(json) : json;
         out.writeBytes(HEAD).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
         if (gzip) {
@@ -41,30 +41,22 @@ public final class JsonResponseEncoder implements AutoCloseable {
         if (last) {
             out.writeBytes(CLOSE);
         }
-        out.writeBytes(HEAD_END).writeBytes(body);
+        out.writeBytes(HEAD_END).writeBytes(body.array(), body.arrayOffset() + body.position(), body.remaining());
     }
 
     private ByteBuffer compress(ByteBuffer json) {
-        int length = json.remaining();
-        checksum.reset();
-        checksum.update(json.duplicate());
-        deflater.reset();
-        deflater.setInput(json);
-        deflater.finish();
-        compressed.clear().writeBytes(GZIP_MEMBER_HEADER);
-        while (!deflater.finished()) {
-            int at = compressed.ensureWritable(DEFLATE_STEP_BYTES).writerIndex();
-            compressed.writerIndex(at + deflater.deflate(compressed.array(), at, compressed.writableBytes()));
+        int bound = compressor.gzipCompressBound(json.remaining());
+        if (compressed.length < bound) {
+            compressed = new byte[2 * bound];
         }
-        return compressed
-                .writeIntLE((int) checksum.getValue())
-                .writeIntLE(length)
-                .nioBuffer();
+        int length = compressor.gzipCompress(
+                json.array(), json.arrayOffset() + json.position(), json.remaining(), compressed, 0, bound);
+        return ByteBuffer.wrap(compressed, 0, length);
     }
 
     @Override
     public void close() {
-        deflater.end();
+        compressor.close();
     }
 
     private static byte[] ascii(String text) {

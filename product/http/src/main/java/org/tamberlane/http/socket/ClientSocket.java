@@ -29,13 +29,14 @@ public interface ClientSocket {
 
     void setReading(boolean reading);
 
-    /** Queues bytes for the next {@link #flush}. They must not change afterwards. */
-    void write(byte[] bytes);
+    /** Sends the readable bytes of a direct buffer, which stays the caller's. What the socket can't take follows later. */
+    void send(ByteBuf bytes);
 
-    void flush();
+    /** False if the deadline has passed, or earlier bytes are still waiting. */
+    boolean canSendBefore(long deadlineNanos);
 
     /**
-     * Flushes, then sends the readable bytes of a direct buffer, which stays the caller's. What the socket can't take at
+     * Sends the readable bytes of a direct buffer, which stays the caller's. What the socket can't take at
      * once follows until the deadline, and then the socket is closed: a response that is cut short is no bid.
      *
      * @return false if none were sent, or ever will be: the deadline has passed, or earlier bytes are still waiting

@@ -17,7 +17,7 @@ import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.guard.DeadlineRing;
 
 /**
- * A plain socket on Netty's epoll loop, without a channel or pipeline: those are some twenty objects, each of them a
+ * A socket on Netty's epoll loop, without a channel or pipeline: those are some twenty objects, each of them a
  * cache miss when a connection's turn comes. It holds a buffer only while its client is behind.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -44,9 +44,6 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     private boolean reading = true;
     private boolean inputEnded;
     private long lastReadArrivalNanos;
-
-    /** The one answer that awaits a flush, in the usual case. Any more go to {@link #unsent}. */
-    private byte @Nullable [] onlyAnswer;
 
     private @Nullable ByteBuf unsent;
     private Then afterUnsent = Then.GO_ON;
@@ -80,7 +77,7 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
         if (unsent != null) {
-            flush();
+            sendUnsent(unsent);
         }
         rounds.add(this);
     }
@@ -147,31 +144,23 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     }
 
     @Override
-    public void write(byte[] bytes) {
-        if (onlyAnswer == null && unsent == null) {
-            onlyAnswer = bytes;
-        } else if (isOpen()) {
-            backlog().writeBytes(bytes);
+    public void send(ByteBuf bytes) {
+        if (unsent == null && bytes.isReadable() && isOpen()) {
+            write(bytes);
         }
+        keep(bytes);
     }
 
-    @Override
-    public void flush() {
+    private void sendUnsent(ByteBuf bytes) {
         closeIfLate();
-        ByteBuf bytes = onlyAnswer == null ? unsent : rounds.output.clear().writeBytes(onlyAnswer);
-        onlyAnswer = null;
-        if (bytes == null || !isOpen()) {
-            return;
-        }
-        timedBytes = Math.max(0, timedBytes - send(bytes));
-        if (!isOpen()) {
-            return;
+        if (isOpen()) {
+            timedBytes = Math.max(0, timedBytes - write(bytes));
         }
         if (unsent == null) {
-            keep(bytes);
-        } else if (unsent.isReadable()) {
+            return;
+        }
+        if (unsent.isReadable()) {
             unsent.discardSomeReadBytes();
-            watch();
         } else {
             dropUnsent();
             watch();
@@ -180,9 +169,13 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     }
 
     @Override
+    public boolean canSendBefore(long deadlineNanos) {
+        return unsent == null && isOpen() && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    @Override
     public boolean sendBefore(long deadlineNanos, ByteBuf response) {
-        flush();
-        if (unsent != null || !isOpen()) {
+        if (!canSendBefore(deadlineNanos)) {
             return false;
         }
         int sentBytes;
@@ -191,7 +184,7 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
             sentBytes = ring.sendBefore(deadlineNanos, socket.intValue(), bytes);
             response.skipBytes(sentBytes);
         } else {
-            sentBytes = System.nanoTime() - deadlineNanos < 0 ? send(response) : 0;
+            sentBytes = write(response);
         }
         if (sentBytes > 0 && response.isReadable()) {
             timedBytes = response.readableBytes();
@@ -204,13 +197,11 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
 
     @Override
     public void finishOutput() {
-        flush();
         then(Then.END_OUTPUT);
     }
 
     @Override
     public void finish() {
-        flush();
         then(Then.CLOSE);
     }
 
@@ -230,7 +221,7 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     }
 
     /** Skips the bytes that the socket takes, and returns how many. */
-    private int send(ByteBuf bytes) {
+    private int write(ByteBuf bytes) {
         try {
             int sentBytes = socket.sendAddress(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex());
             bytes.skipBytes(sentBytes);
@@ -242,21 +233,13 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
     }
 
     private void keep(ByteBuf rest) {
-        if (rest.isReadable()) {
-            backlog().writeBytes(rest);
+        if (rest.isReadable() && isOpen()) {
+            if (unsent == null) {
+                unsent = ByteBufAllocator.DEFAULT.directBuffer();
+            }
+            unsent.writeBytes(rest);
             watch();
         }
-    }
-
-    private ByteBuf backlog() {
-        if (unsent == null) {
-            unsent = ByteBufAllocator.DEFAULT.directBuffer();
-        }
-        if (onlyAnswer != null) {
-            unsent.writeBytes(onlyAnswer);
-            onlyAnswer = null;
-        }
-        return unsent;
     }
 
     private void dropUnsent() {
@@ -272,7 +255,7 @@ public final class DirectSocket implements ClientSocket, EpollIoHandle {
             return;
         }
         if (step == Then.CLOSE) {
-            close();
+            loop.execute(this::close); // Tasks are rationed, and thousands of clients may leave at once.
         } else if (step == Then.END_OUTPUT) {
             try {
                 socket.shutdown(false, true);

@@ -9,16 +9,13 @@ import java.util.List;
  * Serves one thread's readable {@link DirectSocket}s in rounds: it reads some, handles all that it read, then sends all
  * the answers. Each step's code, the kernel's included, then stays in the processor's caches for a whole round.
  */
-public final class Rounds {
+public final class Rounds implements AutoCloseable {
     private static final int MOST_SOCKETS = 32;
     private static final int READ_BYTES = 64 * 1024;
 
     private final List<DirectSocket> readable = new ArrayList<>();
     private final ByteBuf input = Unpooled.directBuffer(4 * READ_BYTES, 4 * READ_BYTES);
     private final int[] inputEnds = new int[MOST_SOCKETS];
-
-    /** Holds one socket's bytes for the length of a send. */
-    final ByteBuf output = Unpooled.directBuffer();
 
     void add(DirectSocket socket) {
         readable.add(socket);
@@ -46,5 +43,10 @@ public final class Rounds {
             readable.get(first + i).settle();
         }
         return count;
+    }
+
+    @Override
+    public void close() {
+        input.release();
     }
 }

@@ -8,12 +8,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs why a socket is being closed: loudly only if the fault is ours. */
-final class SocketFailures {
+public final class SocketFailures {
     private static final Logger LOG = LoggerFactory.getLogger(SocketFailures.class);
 
     private SocketFailures() {}
 
-    static void log(@Nullable SocketAddress client, Throwable cause) {
+    public static void log(@Nullable SocketAddress client, Throwable cause) {
         if (cause instanceof IOException || cause instanceof DecoderException) {
             LOG.debug("Lost the connection from {}", client);
         } else {
