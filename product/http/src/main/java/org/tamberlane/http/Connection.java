@@ -151,8 +151,8 @@ final class Connection implements ClientSocket.Listener, Responder {
     }
 
     @Override
-    public boolean isOverloaded(long nowNanos) {
-        return worker.clock.isOverloaded(nowNanos);
+    public boolean isOverloaded() {
+        return worker.clock.isOverloaded();
     }
 
     @Override

@@ -19,8 +19,8 @@ public interface Responder {
     /** How long the whole request may have waited in a queue of others; zero if the event loop has no queue. */
     long backlogNanos(long nowNanos);
 
-    /** Whether the event loop is falling behind, and can catch up only if this request gets the cheapest answer. */
-    boolean isOverloaded(long nowNanos);
+    /** Whether the event loop has had a long queue for so long that it won't go away by itself. */
+    boolean isOverloaded();
 
     void send(Answer answer);
 

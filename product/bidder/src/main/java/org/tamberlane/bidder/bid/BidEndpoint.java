@@ -27,21 +27,19 @@ public final class BidEndpoint {
         auctioneer = new Auctioneer<>(reservations, ThreadLocalRandom.current().nextLong());
     }
 
-    public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
+    /** Returns whether the auction made a bid. */
+    public boolean handle(
+            Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
-        long startNanos = System.nanoTime();
-        // Shedding at half the usual time leaves the other half for the rest of the queue.
-        if (responder.isOverloaded(startNanos)
-                || responder.backlogNanos(startNanos)
-                        > exchange.timeLimitNanos(exchange.auction().defaultTmaxMillis()) / 2) {
-            decline(Decline.OVERLOAD, responder, meters);
-        } else if (read(request, exchange, meters)) {
-            auction(responder, exchange, urls, meters);
+        boolean hasBid = false;
+        if (read(request, exchange, meters)) {
+            hasBid = auction(responder, exchange, urls, meters);
         } else {
             meters.countMalformed();
             responder.send(Answer.error(400, auctioneer.problem()));
         }
         meters.observe(responder.arrivalNanos(), System.nanoTime());
+        return hasBid;
     }
 
     private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
@@ -58,29 +56,32 @@ public final class BidEndpoint {
         }
     }
 
-    private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
+    private boolean auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
         long nowNanos = System.nanoTime();
         long deadlineNanos =
                 responder.arrivalNanos() + exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         if (nowNanos - deadlineNanos >= 0) {
             decline(Decline.DEADLINE, responder, meters);
-            return;
+            return false;
         }
         long wallMillis = System.currentTimeMillis();
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos, wallMillis)) {
             case NO_PERMIT -> decline(Decline.NO_PERMIT, responder, meters);
             case STOPPED -> decline(Decline.STOPPED, responder, meters);
-            case PERMITTED -> bid(responder, exchange, meters, wallMillis);
+            case PERMITTED -> {
+                return bid(responder, exchange, meters, wallMillis);
+            }
         }
+        return false;
     }
 
-    private void bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
+    private boolean bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
         try {
             int bids = auctioneer.bid(parts.campaigns().index(), exchange.auction(), wallMillis);
             if (bids == 0) {
                 meters.countNoBid(auctioneer.noBidReason());
                 responder.send(Answer.NO_CONTENT);
-                return;
+                return false;
             }
             var json = ByteBuffer.wrap(
                     auctioneer.response().bytes(), 0, auctioneer.response().length());
@@ -93,6 +94,7 @@ public final class BidEndpoint {
                     meters.countNoBid(Decline.UNSENT);
                 }
             });
+            return true;
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.
         }

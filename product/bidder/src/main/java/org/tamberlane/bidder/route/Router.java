@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.notice.NoticeUrls.Reading;
+import org.tamberlane.bidder.route.Shedding.ExchangeShedding;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.message.Notice;
@@ -39,7 +41,8 @@ public final class Router implements RequestHandler {
 
     /** What a bid request's target says. An exchange sends the same one each time, so it is worked out once. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record BidRoute(byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters) {
+    private record BidRoute(
+            byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters, ExchangeShedding shedding) {
         boolean admits(Request request) {
             return hasKey || exchange.hasKeyHeader(request);
         }
@@ -51,6 +54,7 @@ public final class Router implements RequestHandler {
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
+    private final Shedding shedding = new Shedding();
     private Settings settings;
     private NoticeUrls urls;
 
@@ -100,7 +104,8 @@ public final class Router implements RequestHandler {
                 request.target().getBytes(ISO_8859_1),
                 exchange,
                 exchange.isUrlKey(target.parameter("key")),
-                metersFor(exchange.name()));
+                metersFor(exchange.name()),
+                shedding.of(exchange));
         if (knownRoutes.size() < MOST_KNOWN_ROUTES && route.admits(request)) {
             knownRoutes.add(route);
         }
@@ -114,7 +119,18 @@ public final class Router implements RequestHandler {
         } else if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bids.handle(request, responder, route.exchange, urls, route.meters);
+            bidOrShed(route, request, responder);
+        }
+    }
+
+    private void bidOrShed(BidRoute route, Request request, Responder responder) throws RefusedException {
+        long nowNanos = System.nanoTime();
+        if (route.shedding.sheds(route.exchange, responder.backlogNanos(nowNanos), responder.isOverloaded())) {
+            route.meters.countNoBid(Decline.OVERLOAD);
+            route.meters.observe(responder.arrivalNanos(), nowNanos);
+            responder.send(Answer.NO_CONTENT);
+        } else {
+            route.shedding.count(bids.handle(request, responder, route.exchange, urls, route.meters));
         }
     }
 

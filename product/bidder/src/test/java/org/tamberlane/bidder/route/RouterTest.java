@@ -205,6 +205,7 @@ class RouterTest {
         queued.backlogNanos = 34 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
         queued.overloaded = true;
+        queued.backlogNanos = 21 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
     }
 
@@ -288,7 +289,7 @@ class RouterTest {
         }
 
         @Override
-        public boolean isOverloaded(long nowNanos) {
+        public boolean isOverloaded() {
             return overloaded;
         }
 

@@ -14,10 +14,12 @@ import java.util.function.LongSupplier;
 public final class PollClock implements SelectStrategy {
     private static final int QUEUE_REQUESTS = 64;
     private static final long LONG_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final LongSupplier nanoClock;
     private long lastPollNanos;
     private long emptyAtNanos;
+    private long behindNanos;
     private int requestsThisTurn;
     private int requestsLastTurn;
 
@@ -30,6 +32,7 @@ public final class PollClock implements SelectStrategy {
     public int calculateStrategy(IntSupplier pollNow, boolean hasTasks) throws Exception {
         long nowNanos = nanoClock.getAsLong();
         int ready = pollNow.get();
+        judgeTurn(nowNanos - lastPollNanos);
         // What the previous poll found has been read by now.
         emptyAtNanos = ready == 0 ? nowNanos : lastPollNanos;
         lastPollNanos = nowNanos;
@@ -60,10 +63,15 @@ public final class PollClock implements SelectStrategy {
         return requestsThisTurn + requestsLastTurn >= QUEUE_REQUESTS;
     }
 
-    /** Whether this turn has run long, and so did the one before. One long turn is only a burst. */
-    public boolean isOverloaded(long nowNanos) {
-        return nowNanos - lastPollNanos > LONG_TURN_NANOS
-                && lastPollNanos - emptyAtNanos > LONG_TURN_NANOS
-                && hasQueue();
+    /** Whether turns have run long for half a second. A queue left by a pause or a burst is gone sooner. */
+    public boolean isOverloaded() {
+        return behindNanos >= OVERLOAD_NANOS;
+    }
+
+    private void judgeTurn(long turnNanos) {
+        boolean behind = turnNanos > LONG_TURN_NANOS && requestsThisTurn >= QUEUE_REQUESTS;
+        // A pause is one long turn, however long.
+        long change = behind ? Math.min(turnNanos, 4 * LONG_TURN_NANOS) : -2 * turnNanos;
+        behindNanos = Math.clamp(behindNanos + change, 0, OVERLOAD_NANOS * 5 / 4);
     }
 }

@@ -11,31 +11,32 @@ class PollClockTest {
     private final PollClock polls = new PollClock(() -> now);
 
     @Test
-    void oneLongTurnIsABurstAndTheSecondIsOverload() throws Exception {
-        assertThat(isOverloadedAfter(1, 10)).isFalse();
-        assertThat(isOverloadedAfter(30, 1_000)).isFalse();
-        assertThat(isOverloadedAfter(9, 300)).isTrue();
+    void longTurnsAreOverloadOnlyAfterHalfASecond() throws Exception {
+        assertThat(isOverloadedAfter(49, 10, 500)).isFalse();
+        assertThat(isOverloadedAfter(1, 10, 500)).isTrue();
     }
 
     @Test
-    void everyTurnStartsWithFullService() throws Exception {
-        isOverloadedAfter(30, 1_000);
-        isOverloadedAfter(30, 1_000);
-        assertThat(isOverloadedAfter(7, 300)).isFalse();
+    void overloadOutlastsOneShortTurnButNotMany() throws Exception {
+        isOverloadedAfter(100, 10, 500);
+        assertThat(isOverloadedAfter(1, 5, 250)).isTrue();
+        assertThat(isOverloadedAfter(100, 1, 50)).isFalse();
     }
 
     @Test
-    void slowTurnsWithFewRequestsArePauses() throws Exception {
-        isOverloadedAfter(30, 10);
-        assertThat(isOverloadedAfter(30, 10)).isFalse();
+    void pausesAreNotOverload() throws Exception {
+        assertThat(isOverloadedAfter(100, 30, 10)).isFalse();
+        assertThat(isOverloadedAfter(1, 5_000, 500)).isFalse();
     }
 
-    private boolean isOverloadedAfter(long turnMillis, int requests) throws Exception {
-        polls.calculateStrategy(() -> requests, false);
-        for (int i = 0; i < requests; i++) {
-            polls.countRequest();
+    private boolean isOverloadedAfter(int turns, long turnMillis, int requests) throws Exception {
+        for (int turn = 0; turn < turns; turn++) {
+            for (int i = 0; i < requests; i++) {
+                polls.countRequest();
+            }
+            now += turnMillis * MILLIS;
+            polls.calculateStrategy(() -> requests, false);
         }
-        now += turnMillis * MILLIS;
-        return polls.isOverloaded(now);
+        return polls.isOverloaded();
     }
 }
