@@ -59,6 +59,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no time for over 2% of its requests."
+      - alert: LedgerBehindWithWins
+        expr: avg(tamberlane_bidder_bid_share) < 0.9
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Bidders are passing over requests, because the ledger can't commit their wins fast enough."
       - alert: WinsWaitingOnDisk
         expr: tamberlane_bidder_spool_bytes > 0
         for: 1m

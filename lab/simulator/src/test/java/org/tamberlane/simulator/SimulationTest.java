@@ -51,6 +51,7 @@ class SimulationTest {
         "WRONG_DATE, 50, WINS",
         "ODD_MIDNIGHT, 30, RESTORES",
         "WINDOWS, 40, EXPIRED_LEASES",
+        "OVERLOAD, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",
         "MANY_DAYS, 3, WINS"
     })

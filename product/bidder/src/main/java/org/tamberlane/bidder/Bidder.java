@@ -114,6 +114,10 @@ final class Bidder implements Service {
                 uplink.wallets().size(),
                 uplink::hasPermit);
         meters.gauge("kernel_guard", "1 if the kernel enforces deadlines.", () -> listener.isKernelGuarded() ? 1 : 0);
+        meters.gauge(
+                "bid_share",
+                "The share of requests that may get bids; below 1 while the ledger is behind with wins.",
+                uplink::bidShare);
         meters.gauge("notices_in_memory", "Notices neither committed nor spooled.", this::noticesInMemory);
         meters.gauge(
                 "spool_bytes", "Wins on this bidder's disk that await the ledger.", () -> (double) uplink.spoolBytes());

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -123,9 +125,9 @@ class LeaderTest {
     @Test
     void lossesAreShedBeforeWins() {
         Bid bid = story.holder().want(1).bid();
-        var losses = new Notices(0, 1, Collections.nCopies(10_000, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0)));
+        List<Notice> losses = Collections.nCopies(10_000, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
         for (int i = 0; i < 100; i++) {
-            leader.receive("broker", losses);
+            leader.receive("broker", new Notices(0, 100 + i, losses));
         }
         leader.receive("broker", new Notices(0, 2, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0))));
 
@@ -138,12 +140,47 @@ class LeaderTest {
     void winsPastItsBacklogAreTurnedAwayAndLedgerTimeRunsOn() {
         var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);
         for (int batch = 0; batch < 10; batch++) {
-            leader.receive("broker", new Notices(0, 1, Collections.nCopies(20_000, win)));
+            leader.receive("broker", new Notices(0, batch, Collections.nCopies(20_000, win)));
         }
-        leader.receive("broker", new Notices(0, 2, List.of(win)));
+        leader.receive("broker", new Notices(0, 10, List.of(win)));
         pollFor(2_000, true);
-        assertThat(sent).map(message -> ((Receipts) message).batch()).isEqualTo(Collections.nCopies(10, 1L));
+        assertThat(sent)
+                .map(message -> ((Receipts) message).batch())
+                .isEqualTo(LongStream.range(0, 10).boxed().toList());
         assertThat(ledgerMillis()).isGreaterThan(1_800);
+    }
+
+    @Test
+    void aRepeatOfABatchThatIsWaitingOrInFlightIsNotLogged() {
+        var batch = new Notices(
+                0, 1, List.of(new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0)));
+        leader.receive("broker", batch);
+        leader.receive("broker", batch);
+        assertThat(leader.poll(now))
+                .filteredOn(Command.Settle.class::isInstance)
+                .hasSize(1);
+        leader.receive("broker", batch);
+        assertThat(leader.poll(now + 100 * MILLI)).noneMatch(Command.Settle.class::isInstance);
+
+        leader.failed();
+        leader.receive("broker", batch);
+        assertThat(leader.poll(now + 200 * MILLI)).anyMatch(Command.Settle.class::isInstance);
+    }
+
+    @Test
+    void spoolsGetAnEighthWhileOtherWinsAreWaiting() {
+        story.pass(61_000);
+        var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);
+        for (int batch = 0; batch < 200; batch++) {
+            leader.receive("live", new Notices(0, batch, Collections.nCopies(100, win)));
+            leader.receive("spool", new Notices(0, batch, Collections.nCopies(100, win.in(new Custody(7, 0, true)))));
+        }
+
+        assertThat(pollFor(1_000, true).stream()
+                        .filter(Command.Settle.class::isInstance)
+                        .limit(80))
+                .filteredOn(command -> ((Command.Settle) command).peer().equals("spool"))
+                .hasSize(10);
     }
 
     @Test
@@ -170,8 +207,8 @@ class LeaderTest {
         assertThat(pollFor(70, true)).isEmpty();
         assertThat(pollFor(10, true)).hasAtLeastOneElementOfType(Command.Settle.class);
 
-        leader.receive("broker", new Notices(0, 2, Collections.nCopies(600, win)));
-        assertThat(pollFor(20, true)).hasAtLeastOneElementOfType(Command.Settle.class);
+        leader.receive("broker", new Notices(0, 2, Collections.nCopies(2_000, win)));
+        assertThat(pollFor(40, true)).hasAtLeastOneElementOfType(Command.Settle.class);
     }
 
     @Test

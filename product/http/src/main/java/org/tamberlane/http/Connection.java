@@ -41,6 +41,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     private boolean acceptsGzip;
     private boolean serving;
     private boolean postponed;
+private boolean awaitsTurn;
     private boolean writeQueued;
     /** The request being handled, or an earlier one, is the last that will be answered. */
     private boolean ending;
@@ -74,9 +75,8 @@ final class Connection implements ClientSocket.Listener, Responder {
     private void serve(RequestReader requests, int newBytes) {
         boolean keepsBytes = false;
         serving = true;
-        postponed = false;
-        try {
-            requests.feed(worker.input, newBytes);
+        postponed = awaitsTurn;
+try { requests.feed(worker.input, newBytes);
             Request request;
             while (!ending && !postponed && (request = requests.peek()) != null) {
                 handle(request, requests);
@@ -106,6 +106,7 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     private void handle(Request request, RequestReader requests) {
         worker.clock.countRequest();
+worker.turns.countRequest();
         acceptsGzip = request.acceptsGzip();
         receivedMillis = request.receivedMillis();
         if (receivedMillis != Request.NOT_STAMPED) {
@@ -195,6 +196,21 @@ final class Connection implements ClientSocket.Listener, Responder {
         return postponed;
     }
 
+    @Override
+    public boolean postponeUntilItsTurn(boolean mustWait) {
+        postponed = awaitsTurn = !worker.turns.take(this, mustWait);
+        return postponed;
+    }
+
+    /** Its turn has come. */
+    void resume() {
+        awaitsTurn = false;
+        if (postponed && reader != null && socket.isOpen()) {
+            serve(reader, 0);
+        }
+        settle();
+    }
+
     private Place addPlace() {
         var place = new Place(ending);
         if (lastWaiting == null) {
@@ -233,7 +249,7 @@ final class Connection implements ClientSocket.Listener, Responder {
         if (!socket.isOpen()) {
             return;
         }
-        if (inputClosed && waiting == 0) {
+        if (inputClosed && waiting == 0 && !awaitsTurn) {
             socket.finish();
         } else if (ending && waiting == 0) {
             end();
@@ -252,7 +268,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     }
 
     void closeIfIdle(long nowNanos, Duration timeout) {
-        if (waiting == 0 && nowNanos - lastRequestNanos > timeout.toNanos()) {
+        if (waiting == 0 && !awaitsTurn && nowNanos - lastRequestNanos > timeout.toNanos()) {
             socket.close();
         }
     }

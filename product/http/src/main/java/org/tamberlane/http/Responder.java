@@ -37,4 +37,10 @@ public interface Responder {
 
     /** If an earlier answer is still deferred, has this request handled again after that one, and returns true. */
     boolean postponeIfBehind();
+
+    /**
+     * For a request without a deadline. If the event loop has done enough of those for now, or it must wait anyway, has it
+     * handled again a little later, and returns true.
+     */
+    boolean postponeUntilItsTurn(boolean mustWait);
 }

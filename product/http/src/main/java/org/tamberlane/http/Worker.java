@@ -45,6 +45,7 @@ final class Worker {
     private final AtomicInteger connectionCount = new AtomicInteger();
 
     private final Rounds rounds = new Rounds();
+final Turns turns = new Turns();
 
     final PollClock clock = new PollClock(System::nanoTime);
     final IoEventLoop loop = startLoop();
@@ -79,7 +80,7 @@ final class Worker {
         var gathering = new Gathering(clock, connectionCount::get, System::nanoTime, LockSupport::parkNanos);
         SelectStrategy turn = (pollNow, hasTasks) -> {
             rounds.serve(); // Before the next poll, as the clock assumes.
-            return gathering.calculateStrategy(pollNow, hasTasks);
+            return gathering.calculateStrategy(pollNow, turns.next() || hasTasks);
         };
         // Tasks answer notices, and open and close connections. A burst of them gets only a share of each turn.
         return Transport.startLoop("http", turn, () -> Math.max(LEAST_TASK_NANOS, clock.lastTurnNanos() / 3));

@@ -1,5 +1,6 @@
 package org.tamberlane.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -61,6 +62,9 @@ class HttpListenerTest {
     private final Semaphore thaw = new Semaphore(0);
     private final List<RawClient> clients = new ArrayList<>();
     private final List<Socket> tcpSockets = new ArrayList<>();
+    private final AtomicInteger patientHandled = new AtomicInteger();
+    private final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
+    private volatile boolean patientMustWait;
     private HttpListener listener;
 
     @BeforeEach
@@ -80,6 +84,14 @@ class HttpListenerTest {
     private void handle(Request request, Responder responder) throws RefusedException {
         if (request.target().equals("/defer")) {
             deferred.add(responder.defer());
+        } else if (request.target().equals("/patient")) {
+            if (!responder.postponeUntilItsTurn(patientMustWait)) {
+                patientHandled.incrementAndGet();
+                responder.send(GONE);
+            }
+        } else if (request.target().equals("/count")) {
+            patientCounts.add(patientHandled.get());
+            responder.send(Answer.NO_CONTENT);
         } else if (request.target().equals("/gone")) {
             responder.send(GONE);
         } else if (request.target().equals("/freeze")) {
@@ -106,6 +118,38 @@ class HttpListenerTest {
         assertThat(client.read().body()).isEqualTo("b");
         assertThat(client.read().body()).isEqualTo("c");
         assertThat(client.send(echo("d")).read().body()).isEqualTo("d");
+    }
+
+    @Test
+    void pipelinedRequestsThatCanWaitLetOthersGoFirstAndAreAllAnswered() throws Exception {
+        RawClient flood = connect();
+        RawClient urgent = connect();
+        assertThat(flood.send(echo("a")).read().body()).isEqualTo("a");
+        assertThat(urgent.send(echo("a")).read().body()).isEqualTo("a");
+        RawClient freezer = connect().send(post("/freeze", "", ""));
+        frozen.acquire();
+        flood.send("GET /patient HTTP/1.1\r\n\r\n".repeat(1_000));
+        urgent.send(post("/count", "", ""));
+        thaw.release();
+
+        assertThat(freezer.read().status()).isEqualTo(204);
+        assertThat(patientCounts.take()).isLessThan(500);
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(flood.read().status()).isEqualTo(410);
+        }
+    }
+
+    @Test
+    void aRequestThatMustWaitIsHandledOnceItNeedNotThoughItsClientHasClosedItsSide() throws Exception {
+        patientMustWait = true;
+        RawClient client = connect().send(post("/patient", "", "").repeat(2));
+        tcpSockets.getLast().shutdownOutput();
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        assertThat(patientHandled).hasValue(0);
+
+        patientMustWait = false;
+        assertThat(client.read().status()).isEqualTo(410);
+        assertThat(client.read().status()).isEqualTo(410);
     }
 
     @Test

@@ -4,7 +4,8 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(828, FaultScript::new),
+    FAULTS(827, FaultScript::new),
+    OVERLOAD(1, OverloadScript::new),
     GAPS(80, GapScript::new),
     RESTORES(38, RestoreScript::new),
     MALFORMED(30, MalformedScript::new),

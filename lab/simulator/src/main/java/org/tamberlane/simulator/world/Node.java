@@ -17,6 +17,8 @@ public abstract class Node {
     private long clockAtSetNanos;
     private long setAtNanos;
     private long driftPerMillion;
+    private long nanosPerNotice;
+    private long readUntilNanos;
 
     Node(World world, String name, int region) {
         this.world = world;
@@ -106,8 +108,19 @@ public abstract class Node {
         }
     }
 
+    /** From now on its links are read in order, and each notice takes its time. */
+    public final void readNoticesAt(long perSecond) {
+        nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
+    }
+
     final void receive(Node from, Message message) {
-        if (isRunning()) {
+        if (nanosPerNotice > 0) {
+            long nowNanos = world.scheduler().nanos();
+            int notices =
+                    message instanceof Message.Notices batch ? batch.notices().size() : 0;
+            readUntilNanos = Math.max(readUntilNanos, nowNanos) + notices * nanosPerNotice;
+            runAfter((readUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI, () -> onMessage(from, message));
+        } else if (isRunning()) {
             onMessage(from, message);
         } else {
             run(() -> onMessage(from, message));

@@ -35,6 +35,8 @@ public final class ShardLog {
     private long term;
     private long electionMillis;
     private long diskMillis = USUAL_DISK_MILLIS;
+    private long nanosPerNotice;
+    private long busyUntilNanos;
     private boolean awaitsRestore;
 
     ShardLog(World world, int number) {
@@ -67,6 +69,11 @@ public final class ShardLog {
         diskMillis = millis;
     }
 
+    /** From now on the replicas work on one entry at a time, and each notice in it takes its time. */
+    public void commitNoticesAt(long perSecond) {
+        nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
+    }
+
     /** Appends a command that arrives at the leader now. It is lost if that leader is. */
     public void submit(Command command) {
         append(term, List.of(command), _ -> {});
@@ -87,7 +94,7 @@ public final class ShardLog {
     /** {@code onCommit} runs if the entry commits while its leader still leads. */
     void append(long leadersTerm, List<Command> entry, Consumer<List<Result>> onCommit) {
         if (leader != null && leadersTerm == term && leader.replica(number).leads(term)) {
-            long delayMillis = quorumRoundTripMillis(leader) + diskMillis;
+            long delayMillis = workMillis(entry) + quorumRoundTripMillis(leader) + diskMillis;
             uncommitted.add(new Appended(entry, world.scheduler().millis() + delayMillis, onCommit));
             world.scheduler().after(delayMillis, this::commitDurable);
         }
@@ -108,6 +115,18 @@ public final class ShardLog {
                 append(leadersTerm, List.of(command), answer);
             }
         });
+    }
+
+    /** How long until the replicas have worked through this entry and those before it. */
+    private long workMillis(List<Command> entry) {
+        long nowNanos = world.scheduler().nanos();
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
+        for (Command command : entry) {
+            if (command instanceof Command.Settle settle) {
+                busyUntilNanos += settle.notices().notices().size() * nanosPerNotice;
+            }
+        }
+        return (busyUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI;
     }
 
     private void commitDurable() {

@@ -31,7 +31,6 @@ public final class VirtualDisk {
     public static final long USUAL_ACCESS_MILLIS = 2;
 
     private static final long STALL_POLL_MILLIS = 100;
-    private static final int SEGMENT_WINS = 20;
 
     private static final class Segment {
         long number;
@@ -50,6 +49,7 @@ public final class VirtualDisk {
     private List<List<Notice>> beingAppended = List.of();
     private Health health = Health.SOUND;
     private long accessMillis = USUAL_ACCESS_MILLIS;
+    private int segmentWins = 20;
     private long newestNumber;
 
     VirtualDisk(BidderNode bidder, SplittableRandom random) {
@@ -65,6 +65,11 @@ public final class VirtualDisk {
     public void set(Health changed, long millis) {
         health = changed;
         accessMillis = millis;
+    }
+
+    /** Segments are tiny at first, so that a few wins make several. */
+    public void setSegmentWins(int wins) {
+        segmentWins = wins;
     }
 
     public boolean isEmpty() {
@@ -94,7 +99,7 @@ public final class VirtualDisk {
 
     private void write(List<List<Notice>> batches) {
         Segment last = segments.peekLast();
-        if (last == null || last.sealed || last.wins.size() >= SEGMENT_WINS) {
+        if (last == null || last.sealed || last.wins.size() >= segmentWins) {
             segments.add(new Segment(++newestNumber));
         }
         batches.forEach(segments.getLast().wins::addAll);

@@ -3,6 +3,7 @@ package org.tamberlane.simulator.mutants;
 import java.util.List;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
 import org.tamberlane.simulator.scenario.Fault;
+import org.tamberlane.simulator.scenario.Scenario;
 
 /** The rules of the notice path: spools, claims, the horizon, corrections and win windows. */
 final class NoticeMutants {
@@ -64,6 +65,21 @@ final class NoticeMutants {
                                 "a win that is not on record stays claimed",
                                 new Edit(OUTCOMES, "win == null ? won.contains(bid) :", "win == null ? true :"))
                         .under(Fault.TURN_AWAY_NOTICES),
+                new Mutant(
+                                "no more notices are under way than the next step can take",
+                                new Edit("escrow/notice/NoticeWindow", "return (int) size;", "return limits.most;"))
+                        .in(Scenario.OVERLOAD),
+                new Mutant(
+                                "bidders bid less while the ledger is behind with wins",
+                                new Edit("escrow/bidder/BidderShard", "wallet.setBidShare(committer.bidShare());", ""))
+                        .in(Scenario.OVERLOAD),
+                new Mutant(
+                                "bidders bid in full again once it has caught up",
+                                new Edit(
+                                        "escrow/notice/BidThrottle",
+                                        "lasting + change * seconds,",
+                                        "lasting + Math.max(0, change) * seconds,"))
+                        .in(Scenario.OVERLOAD),
                 new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(

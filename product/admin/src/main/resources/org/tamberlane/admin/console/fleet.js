@@ -10,6 +10,7 @@ const MOST_NODES_NAMED = 8;
 const REASONS = {
   no_funded_match: "No funded match",
   no_permit: "No permit",
+  wins_behind: "Ledger behind with wins",
   deadline: "Out of time",
   unsent: "Too late to send",
   unreadable_restriction: "Unreadable rule",

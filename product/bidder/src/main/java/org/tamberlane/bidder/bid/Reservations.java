@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.bid;
 
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
@@ -21,7 +22,8 @@ final class Reservations implements Buyer<Listed> {
     enum Standing {
         PERMITTED,
         NO_PERMIT,
-        STOPPED
+        STOPPED,
+        WINS_BEHIND
     }
 
     /** The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. */
@@ -65,10 +67,16 @@ final class Reservations implements Buyer<Listed> {
         winWindowMillis = Long.MAX_VALUE;
         boolean anyUsable = false;
         boolean anyStopped = false;
+        boolean anyBehind = false;
         for (int shard = 0; shard < permitByShard.length; shard++) {
-            Permit permit = parts.wallets().get(shard).permit();
+            Wallet wallet = parts.wallets().get(shard);
+            Permit permit = wallet.permit();
             boolean stopped = permit.stops().stops(parts.region(), exchange.name());
             boolean usable = !stopped && permit.isValid(nowNanos);
+            if (usable && wallet.bidShare() < 1 && ThreadLocalRandom.current().nextDouble() >= wallet.bidShare()) {
+                usable = false;
+                anyBehind = true;
+            }
             permitByShard[shard] = usable ? permit : null;
             if (usable) {
                 winWindowMillis = Math.min(winWindowMillis, permit.winWindowMillis());
@@ -79,7 +87,7 @@ final class Reservations implements Buyer<Listed> {
         if (anyUsable) {
             return Standing.PERMITTED;
         }
-        return anyStopped ? Standing.STOPPED : Standing.NO_PERMIT;
+        return anyBehind ? Standing.WINS_BEHIND : anyStopped ? Standing.STOPPED : Standing.NO_PERMIT;
     }
 
     /** The request's deadline, or the end of a permit that was used if that comes first. */

@@ -91,6 +91,11 @@ public final class Uplink implements AutoCloseable {
         return spools.stream().mapToLong(ThreadedSpool::bytes).sum();
     }
 
+    /** The lowest of the shards'. */
+    public double bidShare() {
+        return wallets.stream().mapToDouble(Wallet::bidShare).min().orElseThrow();
+    }
+
     public boolean isSpoolFailing() {
         return spools.stream().anyMatch(ThreadedSpool::isFailing);
     }
@@ -114,7 +119,7 @@ public final class Uplink implements AutoCloseable {
 
     /** Stops bidding for good. */
     public void returnLeases() {
-        control.execute(() -> wallets.forEach(wallet -> wallet.close(System.nanoTime())));
+        control.execute(() -> shards.forEach(shard -> shard.close(System.nanoTime())));
     }
 
     public boolean hasReturnedLeases() {

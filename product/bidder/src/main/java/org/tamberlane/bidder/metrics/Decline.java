@@ -8,6 +8,8 @@ public enum Decline {
     DEADLINE,
     NO_PERMIT,
     STOPPED,
+    /** The ledger can't keep up with the wins of more bids. */
+    WINS_BEHIND,
     /** A bid was ready, but the deadline or the permit ran out, or the client was not reading. */
     UNSENT
 }

@@ -44,7 +44,8 @@ final class PlayLedger {
         while (!fromCommitter.isEmpty()) {
             var batch = (Message.Notices) Wire.decode(Wire.encode(fromCommitter.remove()));
             int count = batch.notices().size();
-            committer.receive(new Message.Receipts(0, batch.batch(), Collections.nCopies(count, Receipt.SAVED)));
+            committer.receive(
+                    new Message.Receipts(0, batch.batch(), Collections.nCopies(count, Receipt.SAVED)), clockNanos);
             receipts += count;
         }
     }

@@ -139,6 +139,9 @@ public final class Router implements RequestHandler {
             responder.send(ONLY_GET_OR_POST);
             return;
         }
+        if (responder.postponeUntilItsTurn(target.kind().equals(NoticeUrls.WIN) && isAnyCommitterFull())) {
+            return;
+        }
         Reading reading = urls.read(target, System.currentTimeMillis());
         if (reading instanceof Reading.Settle(var notice) && notice.bid().shard() < committersByShard.size()) {
             if (notice.kind() != Notice.Kind.FINAL_LOSS) {
@@ -154,6 +157,15 @@ public final class Router implements RequestHandler {
             boolean ours = reading == Reading.Nothing.NOT_BILLABLE;
             answer(target, ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS, responder::send);
         }
+    }
+
+    private boolean isAnyCommitterFull() {
+        for (NoticeCommitter committer : committersByShard) {
+            if (committer.isFull()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void answer(Target target, NoticeOutcome outcome, Consumer<Answer> client) {

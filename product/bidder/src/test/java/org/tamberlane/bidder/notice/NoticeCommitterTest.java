@@ -8,16 +8,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
@@ -38,6 +42,7 @@ class NoticeCommitterTest {
     private final List<Message.Notices> sent = new ArrayList<>();
     private final List<Message.Claims> claims = new ArrayList<>();
     private BlockingQueue<Runnable> controlTasks;
+    private long nowNanos;
     private Spool files;
     private ThreadedSpool spool;
     private NoticeCommitter committer;
@@ -60,7 +65,8 @@ class NoticeCommitterTest {
         CompletableFuture<NoticeOutcome> first = submit(win(1));
         CompletableFuture<NoticeOutcome> second = submit(win(2));
         tick("a", 0, 0);
-        committer.receive(new Message.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)));
+        committer.receive(
+                new Message.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)), nowNanos);
         assertThat(first).isNotDone();
 
         acknowledge(Receipt.SAVED, Receipt.GONE);
@@ -138,6 +144,64 @@ class NoticeCommitterTest {
     }
 
     @Test
+    void whileOtherWinsAreAnsweredOneWaitsLongerButNotForEver() throws Exception {
+        CompletableFuture<NoticeOutcome> slow = submit(win(0));
+        tick("a", 0, 0);
+        for (int second = 1; second < 7; second++) {
+            submit(win(second));
+            tick("a", 0, second * SECOND);
+            acknowledge(Receipt.SAVED);
+        }
+        assertThat(spool.bytes()).isZero();
+        assertThat(slow).isNotDone();
+
+        tick("a", 0, 7 * SECOND);
+        assertThat(await(slow)).isEqualTo(NoticeOutcome.SPOOLED);
+    }
+
+    @Test
+    void aWinIsSpooledOnceHoweverOftenItIsRepeated() throws Exception {
+        long bytes = 0;
+        for (int repeat = 0; repeat < 3; repeat++) {
+            submit(win(1));
+            CompletableFuture<NoticeOutcome> won = submit(win(1));
+            tick("a", 0, repeat * SECOND * 10);
+            tick("a", 0, repeat * SECOND * 10 + NoticeCommitter.PATIENCE_NANOS);
+            assertThat(await(won)).isEqualTo(NoticeOutcome.SPOOLED);
+            bytes = repeat == 0 ? spool.bytes() : bytes;
+        }
+        assertThat(spool.bytes()).isEqualTo(bytes);
+
+        Notice repriced = new Notice(win(1).kind(), win(1).bid(), win(1).costNanoUsd() + 1, 0);
+        CompletableFuture<NoticeOutcome> other = submit(repriced);
+        tick("a", 0, 40 * SECOND);
+        tick("a", 0, 40 * SECOND + NoticeCommitter.PATIENCE_NANOS);
+        assertThat(await(other)).isEqualTo(NoticeOutcome.SPOOLED);
+        assertThat(spool.bytes()).isGreaterThan(bytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowWinsLowerTheShareOfBidsAndSlowRepeatsAreHeldBackInstead(boolean repeats) {
+        for (int step = 0; step < 100; step++) {
+            IntStream.range(0, 200).forEach(number -> submit(win(number)));
+            tick("a", 0, step * SECOND / 10);
+            // The ledger takes half as many as come.
+            if (step % 2 == 1) {
+                Message.Notices oldest = sent.getFirst();
+                sent.removeIf(batch -> batch.batch() == oldest.batch());
+                committer.receive(
+                        new Message.Receipts(
+                                0, oldest.batch(), Collections.nCopies(200, Receipt.SAVED), repeats ? 200 : 0),
+                        nowNanos);
+            }
+        }
+        assertThat(committer.bidShare() < 0.5).isEqualTo(!repeats);
+        assertThat(committer.bidShare() == 1).isEqualTo(repeats);
+        assertThat(committer.isFull()).isEqualTo(repeats);
+    }
+
+    @Test
     void anOverdueWinIsClaimedAndALossIsNot() {
         submit(loss(1));
         tick("a", 100, 0);
@@ -154,7 +218,7 @@ class NoticeCommitterTest {
                 .extracting(Claim::nanoUsd)
                 .containsExactly(win(2).bid().reservedNanoUsd());
 
-        committer.receive(new Message.Receipts(0, older.batch(), List.of(Receipt.SAVED)));
+        committer.receive(new Message.Receipts(0, older.batch(), List.of(Receipt.SAVED)), nowNanos);
         tick("a", 600, 3 * SECOND);
         assertThat(claims.getLast().isEmpty()).isTrue();
     }
@@ -215,7 +279,8 @@ class NoticeCommitterTest {
         assertThat(spool.bytes()).isPositive();
     }
 
-    private void tick(String broker, long stampMillis, long nowNanos) {
+    private void tick(String broker, long stampMillis, long atNanos) {
+        nowNanos = atNanos;
         committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);
         committer.sendClaims(broker, stampMillis, nowNanos);
     }
@@ -249,6 +314,6 @@ class NoticeCommitterTest {
     }
 
     private void acknowledge(Receipt... receipts) {
-        committer.receive(new Message.Receipts(0, sent.getLast().batch(), List.of(receipts)));
+        committer.receive(new Message.Receipts(0, sent.getLast().batch(), List.of(receipts)), nowNanos);
     }
 }

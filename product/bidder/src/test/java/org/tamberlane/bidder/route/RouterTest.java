@@ -315,5 +315,10 @@ class RouterTest {
         public boolean postponeIfBehind() {
             return false;
         }
+
+        @Override
+        public boolean postponeUntilItsTurn(boolean mustWait) {
+            return mustWait;
+        }
     }
 }

@@ -1,40 +1,49 @@
 package org.tamberlane.books.leader;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.notice.NoticeWindow;
 
 /**
  * Decides when a leader's next entry is due, and how many notices it may hold. An entry costs the replicas as much CPU
- * as many hundreds of wins in it do, so entries are few until that much is waiting.
+ * as thousands of wins in it do, so entries are few until that much is waiting.
  */
 final class EntryFlow {
     private static final long SHORTEST_GAP_NANOS = 20 * Terms.NANOS_PER_MILLI;
+    private static final long BUSY_GAP_NANOS = 40 * Terms.NANOS_PER_MILLI;
     private static final long LONGEST_GAP_NANOS = 80 * Terms.NANOS_PER_MILLI;
-    private static final int WINS_WORTH_AN_ENTRY = 600;
+    private static final int WINS_WORTH_AN_ENTRY = 2_000;
     private static final int REPORTS_PER_WIN = 10;
 
     /** Half a second's worth, or more. Past it, messages wait in the backlog, where renewals go first. */
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
-    /** More would only queue in the log, where the renewals behind them could not get past. */
-    private static final int MOST_NOTICES_IN_FLIGHT = 100_000;
+    /** More would only queue in the log, where the renewals and edits behind them could not get past. */
+    private static final NoticeWindow.Limits WINDOW = new NoticeWindow.Limits(2_000, 15_000, 200_000, 250);
+
+    /** Several entries share the window, so that the replicas work on one while the next is on its way. */
+    private static final int ENTRIES_PER_WINDOW = 8;
+
+    private static final int MOST_NOTICES_PER_ENTRY = 20_000;
 
     /**
-     * The brokers' permits may be about to run out, so for this long a new leader answers as soon as it can, and lets
-     * in only a little of the notices that have piled up.
+     * The brokers' permits may be about to run out, so for this long a new leader answers as soon as it can.
      */
     private static final long NEW_LEADER_NANOS = 1_500 * Terms.NANOS_PER_MILLI;
 
-    private static final int MOST_NOTICES_IN_FLIGHT_WHEN_NEW = 15_000;
+    private record Entry(int notices, int noticesInFlight, long proposedNanos) {}
 
     private final long electedNanos;
-    private final Deque<Integer> noticesByEntryInFlight = new ArrayDeque<>();
+    private final NoticeWindow window = new NoticeWindow(WINDOW);
+    private final Deque<Entry> inFlight = new ArrayDeque<>();
+    private final List<Entry> completed = new ArrayList<>();
     private int noticesInFlight;
     private long winsWaiting;
+    private boolean leftWork;
     private long lastEntryNanos;
 
     EntryFlow(long nowNanos) {
@@ -52,34 +61,49 @@ final class EntryFlow {
     }
 
     boolean isDue(long nowNanos) {
-        boolean hurried = winsWaiting >= WINS_WORTH_AN_ENTRY || isNew(nowNanos);
-        return noticesByEntryInFlight.size() < MOST_ENTRIES_IN_FLIGHT
-                && nowNanos - lastEntryNanos >= (hurried ? SHORTEST_GAP_NANOS : LONGEST_GAP_NANOS);
+        long usualGapNanos = winsWaiting >= WINS_WORTH_AN_ENTRY ? BUSY_GAP_NANOS : LONGEST_GAP_NANOS;
+        return inFlight.size() < MOST_ENTRIES_IN_FLIGHT
+                && nowNanos - lastEntryNanos >= (leftWork || isNew(nowNanos) ? SHORTEST_GAP_NANOS : usualGapNanos);
     }
 
-    int noticeRoom(long nowNanos) {
-        return (isNew(nowNanos) ? MOST_NOTICES_IN_FLIGHT_WHEN_NEW : MOST_NOTICES_IN_FLIGHT) - noticesInFlight;
+    /** How many wins the next entry may take. */
+    int winRoom() {
+        return room(window.size());
+    }
+
+    /** Losses leave a quarter of the window to the wins that may come. */
+    int lossRoom() {
+        return room(window.size() * 3 / 4);
     }
 
     /** {@code moreWaiting}: the entry left wins or renewals behind, so the next comes as soon as it can. */
-    void proposed(List<Command> entry, boolean moreWaiting, long nowNanos) {
-        int notices = 0;
-        for (Command command : entry) {
-            notices += command instanceof Command.Settle batch
-                    ? batch.notices().notices().size()
-                    : 0;
-        }
-        noticesByEntryInFlight.add(notices);
+    void proposed(int notices, boolean moreWaiting, long nowNanos) {
         noticesInFlight += notices;
-        winsWaiting = moreWaiting ? WINS_WORTH_AN_ENTRY : 0;
+        inFlight.add(new Entry(notices, noticesInFlight, nowNanos));
+        winsWaiting = 0;
+        leftWork = moreWaiting;
         lastEntryNanos = nowNanos;
     }
 
     /** The oldest entry in flight has committed or failed. */
     void completed() {
-        if (!noticesByEntryInFlight.isEmpty()) {
-            noticesInFlight -= noticesByEntryInFlight.remove();
+        if (!inFlight.isEmpty()) {
+            completed.add(inFlight.remove());
         }
+    }
+
+    /** Call it before any question. */
+    void tick(long nowNanos) {
+        for (Entry entry : completed) {
+            noticesInFlight -= entry.notices;
+            window.answered(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
+        }
+        completed.clear();
+    }
+
+    private int room(int mostInFlight) {
+        return Math.min(
+                mostInFlight - noticesInFlight, Math.min(window.size() / ENTRIES_PER_WINDOW, MOST_NOTICES_PER_ENTRY));
     }
 
     private boolean isNew(long nowNanos) {

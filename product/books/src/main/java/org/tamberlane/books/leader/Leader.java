@@ -1,13 +1,17 @@
 package org.tamberlane.books.leader;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.leader.NoticeBacklog.BatchId;
 import org.tamberlane.books.pacing.Pacer;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CommandCheck;
@@ -49,6 +53,7 @@ public final class Leader {
     private final LedgerClock clock;
     private final Backlog backlog = new Backlog();
     private final EntryFlow flow;
+    private final Deque<List<BatchId>> batchesByEntryInFlight = new ArrayDeque<>();
     private final Map<String, Command.WallTime> wallTimeByReplica = new LinkedHashMap<>();
     private long lastZoneCheckNanos;
 
@@ -72,7 +77,7 @@ public final class Leader {
             case Open open when state.leases().size() < MOST_LEASES -> backlog.add(peer, open);
             case Renewal renewal -> receive(peer, renewal);
             case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
-            case Notices notices -> backlog.add(new Command.Settle(peer, notices));
+            case Notices notices -> backlog.notices.add(new Command.Settle(peer, notices));
             case Claims claims when state.isNews(claims) -> backlog.add(NeededClaims.of(claims, state));
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
@@ -105,10 +110,11 @@ public final class Leader {
      */
     public List<Command> poll(long nowNanos) {
         overdueWins.poll();
+        flow.tick(nowNanos);
         if (!flow.isDue(nowNanos)) {
             return List.of();
         }
-        overdueWins.takeParts().forEach(backlog::addFirst);
+        overdueWins.takeParts().forEach(backlog.notices::addOverdue);
         List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
         wallTimeByReplica.clear();
         Command.Step step =
@@ -121,29 +127,46 @@ public final class Leader {
             offerNewerZones(entry);
         }
         entry.addAll(pacer.review(state));
-        backlog.drainTo(entry, flow.noticeRoom(nowNanos), this::withGrants);
+        backlog.drainTo(entry, flow, this::withGrants);
         if (!entry.isEmpty()) {
-            flow.proposed(entry, backlog.hasWinsOrRenewals(), nowNanos);
-            overdueWins.proposed(entry);
+            proposed(entry, nowNanos);
         }
         return entry;
     }
 
     /** Sends the answers among an applied entry's results. Its wins must be in the log on a quorum's disks. */
     public void applied(List<Result> results) {
-        flow.completed();
         for (Result result : results) {
             if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
                 outbox.send(answer.peer(), answer.message());
             }
         }
-        overdueWins.completed();
+        completed();
     }
 
     /** An entry may not have committed. Its senders repeat what gets no answer. */
     public void failed() {
+        completed();
+    }
+
+    private void proposed(List<Command> entry, long nowNanos) {
+        List<BatchId> batches = new ArrayList<>();
+        int notices = 0;
+        for (Command command : entry) {
+            if (command instanceof Command.Settle batch) {
+                batches.add(new BatchId(batch));
+                notices += batch.notices().notices().size();
+            }
+        }
+        batchesByEntryInFlight.add(batches);
+        flow.proposed(notices, backlog.hasWinsOrRenewals(), nowNanos);
+    }
+
+    private void completed() {
+        List<BatchId> batches = Objects.requireNonNullElse(batchesByEntryInFlight.poll(), List.of());
         flow.completed();
-        overdueWins.completed();
+        backlog.notices.completed(batches);
+        overdueWins.completed(batches);
     }
 
     /** This is how an upgrade of the JDK reaches campaigns that nobody edits. */

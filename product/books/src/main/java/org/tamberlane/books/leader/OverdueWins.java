@@ -2,10 +2,8 @@ package org.tamberlane.books.leader;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +71,7 @@ final class OverdueWins {
     private final Map<List<Notice>, Batch> batches = new LinkedHashMap<>();
 
     private final Map<Long, Part> partsByNumber = new HashMap<>();
-    private final Deque<List<Long>> partsByEntryInFlight = new ArrayDeque<>();
+
     private final Map<BidKey, Bid> wanted = new LinkedHashMap<>();
     private final SequencedMap<BidKey, Finding> findings = new LinkedHashMap<>();
     private @Nullable WinSearch search;
@@ -142,16 +140,6 @@ final class OverdueWins {
         return parts;
     }
 
-    void proposed(List<Command> entry) {
-        List<Long> parts = new ArrayList<>();
-        for (Command command : entry) {
-            if (command instanceof Command.Settle settle && settle.peer().equals(SELF)) {
-                parts.add(settle.notices().batch());
-            }
-        }
-        partsByEntryInFlight.add(parts);
-    }
-
     /** Returns false if the answer is not to a part. */
     boolean take(Result.Answer answer) {
         if (!answer.peer().equals(SELF) || !(answer.message() instanceof Receipts given)) {
@@ -176,10 +164,10 @@ final class OverdueWins {
         return true;
     }
 
-    /** The oldest entry in flight has been applied or has failed. Its parts that got no answer are made again. */
-    void completed() {
-        for (long number : Objects.requireNonNullElse(partsByEntryInFlight.poll(), List.<Long>of())) {
-            Part part = end(number);
+    /** The entry with these batches has been applied or has failed. Its parts that got no answer are made again. */
+    void completed(List<NoticeBacklog.BatchId> ids) {
+        for (NoticeBacklog.BatchId id : ids) {
+            Part part = id.peer().equals(SELF) ? end(id.number()) : null;
             if (part != null) {
                 part.batch.mayProceed = true;
             }

@@ -290,6 +290,7 @@ public final class ShardState {
         settle.findings().forEach(finding -> findings.put(finding.bid(), finding));
         prefetch.notices(batch.notices());
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
+        long rowsBefore = winCount();
         for (Notice notice : batch.notices()) {
             Finding finding = null;
             if (needsFinding(notice)) {
@@ -300,7 +301,8 @@ public final class ShardState {
             }
             receipts.add(outcomes.record(notice, campaignOf(notice.bid()), finding, winLog));
         }
-        return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts));
+        int repeats = receipts.size() - (int) (winCount() - rowsBefore);
+        return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts, repeats));
     }
 
     private @Nullable CampaignBook campaignOf(Bid bid) {

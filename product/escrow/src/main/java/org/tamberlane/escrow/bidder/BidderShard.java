@@ -39,15 +39,22 @@ public final class BidderShard {
     public void tick(long nowNanos) {
         committer.tick(wallet.broker(), wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
         committer.sendClaims(wallet.newestStampBroker(), wallet.newestStampMillis(), nowNanos);
+        wallet.setBidShare(committer.bidShare());
         searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
         if (searching) {
             wallet.tick(nowNanos);
         }
     }
 
+    /** Stops bidding for good, and gets ready for the process to end. */
+    public void close(long nowNanos) {
+        wallet.close(nowNanos);
+        committer.hurry();
+    }
+
     public void receive(String broker, Message message, long nowNanos) {
         if (message instanceof Message.Receipts receipts) {
-            committer.receive(receipts);
+            committer.receive(receipts, nowNanos);
         } else {
             wallet.receive(broker, message, nowNanos);
         }

@@ -1,86 +1,92 @@
 package org.tamberlane.escrow.broker;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.notice.NoticeLane;
+import org.tamberlane.escrow.notice.NoticeQueue;
+import org.tamberlane.escrow.notice.NoticeSender;
+import org.tamberlane.escrow.notice.NoticeWindow;
 
 /**
- * Merges the bidders' batches of notices for the leader, and splits the receipts again. It may drop any batch, as a
- * bidder repeats a win until it has a receipt.
+ * Merges one lane of the bidders' batches for the leader, and splits the receipts again. What the window has no room for
+ * waits here. It may drop any batch, as a bidder repeats a win until it has a receipt.
  */
+@SuppressWarnings("FutureReturnValueIgnored")
 final class NoticeRelay {
-    /** Wins leave with the next tick, or as soon as there are this many. */
-    private static final int BATCH_WINS = 64;
+    /**
+     * The first is little enough for a fresh link to carry ahead of a renewal. The wait is longer than the leader allows in
+     * its log, so that the leader always has the next batch.
+     */
+    private static final NoticeWindow.Limits WINDOW = new NoticeWindow.Limits(500, 4_000, 80_000, 450);
 
-    private static final int BATCH_LOSSES = 4_000;
-    private static final long LOSSES_WAIT_NANOS = 100 * Terms.NANOS_PER_MILLI;
-    private static final int MOST_NOTICES = 300_000;
-    private static final long FORGET_NANOS = 4_000 * Terms.NANOS_PER_MILLI;
+    /**
+     * @param batch notices leave as soon as there are this many
+     * @param waitMillis or with the first tick after this long
+     * @param mostWaiting notices
+     * @param forgetMillis by then a bidder has given up a batch, or will repeat it
+     */
+    private record Rules(int batch, long waitMillis, int mostWaiting, long forgetMillis) {}
 
-    private record Part(String bidder, long batch, int size) {}
+    private record Id(String bidder, long batch) {}
 
-    private record Merged(long startedNanos, List<Part> parts, List<Notice> notices) {}
+    private record Part(Id id, List<Notice> notices, long arrivedNanos) {}
+
+    private record Merged(CompletableFuture<Receipts> receipts, long sentNanos) {}
 
     private final int shard;
-    private final Outbox toLedger;
+    private final Rules rules;
     private final Outbox toBidders;
-    private final SequencedMap<Long, Merged> unansweredByBatch = new LinkedHashMap<>();
-    private final Map<Boolean, Merged> unsentByOnlyLosses = new HashMap<>();
-    private long nextBatch;
-    private @Nullable String leader;
-    private int notices;
+    private final NoticeSender sender;
+    private final NoticeQueue<Part> waiting = new NoticeQueue<>();
+    private final ArrayDeque<Merged> underWay = new ArrayDeque<>();
 
-    /** The first batch number is random, so that receipts meant for an earlier process match nothing. */
-    NoticeRelay(int shard, Outbox toLedger, Outbox toBidders, long firstBatch) {
+    /** Of the batches that are waiting or under way, whose repeats would only lengthen the queue. */
+    private final Set<Id> held = new HashSet<>();
+
+    private @Nullable String leader;
+
+    /** The first batch number is random, so that receipts meant for an earlier process or another lane match nothing. */
+    NoticeRelay(int shard, NoticeLane lane, Outbox toLedger, Outbox toBidders, long firstBatch, long nowNanos) {
         this.shard = shard;
-        this.toLedger = toLedger;
         this.toBidders = toBidders;
-        this.nextBatch = firstBatch;
+        sender = new NoticeSender(shard, toLedger, WINDOW, firstBatch - 1, nowNanos);
+        rules = switch (lane) {
+            case WINS -> new Rules(64, 0, 200_000, 7_000);
+            // One may wait for a search of the win log, and the leader knows its repeat by its wins.
+            case FORWARDED -> new Rules(1, 0, 100_000, 7_000);
+            case LOSSES -> new Rules(4_000, 100, 30_000, 2_500);
+        };
     }
 
     void add(String bidder, Notices batch, long nowNanos) {
-        if (batch.isForwarded()) {
-            if (notices < MOST_NOTICES / 2) {
-                notices += batch.notices().size();
-                var whole = new Part(bidder, batch.batch(), batch.notices().size());
-                send(new Merged(nowNanos, List.of(whole), batch.notices()));
-            }
-            return;
-        }
-        boolean onlyLosses = batch.hasOnlyLosses();
-        if (notices >= (onlyLosses ? MOST_NOTICES / 10 : MOST_NOTICES)) {
-            return;
-        }
-        Merged merged = unsentByOnlyLosses.computeIfAbsent(
-                onlyLosses, _ -> new Merged(nowNanos, new ArrayList<>(), new ArrayList<>()));
-        merged.parts.add(new Part(bidder, batch.batch(), batch.notices().size()));
-        merged.notices.addAll(batch.notices());
-        notices += batch.notices().size();
-        if (merged.notices.size() >= (onlyLosses ? BATCH_LOSSES : BATCH_WINS)) {
-            send(onlyLosses);
+        var id = new Id(bidder, batch.batch());
+        if (!batch.notices().isEmpty() && waiting.notices() < rules.mostWaiting && held.add(id)) {
+            waiting.add(batch, new Part(id, batch.notices(), nowNanos));
+            send(rules.batch, nowNanos);
         }
     }
 
     void tick(long nowNanos) {
-        while (!unansweredByBatch.isEmpty()
-                && nowNanos - unansweredByBatch.firstEntry().getValue().startedNanos >= FORGET_NANOS) {
-            notices -= unansweredByBatch.pollFirstEntry().getValue().notices.size();
+        while (!underWay.isEmpty()
+                && (underWay.element().receipts.isDone() || isStale(underWay.element().sentNanos, nowNanos))) {
+            underWay.remove().receipts.cancel(false);
         }
-        send(false);
-        Merged losses = unsentByOnlyLosses.get(true);
-        if (losses != null && nowNanos - losses.startedNanos >= LOSSES_WAIT_NANOS) {
-            send(true);
+        if (leader != null) {
+            sender.tick(leader, nowNanos);
         }
+        boolean due = !waiting.isEmpty()
+                && nowNanos - waiting.element().arrivedNanos >= rules.waitMillis * Terms.NANOS_PER_MILLI;
+        send(due ? 1 : rules.batch, nowNanos);
     }
 
     /** Names the leader, or a replica that passes messages on to it. */
@@ -89,38 +95,56 @@ final class NoticeRelay {
     }
 
     /** The same, when what is unanswered may have been lost. */
-    void follow(String replica) {
+    void follow(String replica, long nowNanos) {
         sendTo(replica);
-        unansweredByBatch.forEach((batch, merged) -> toLedger.send(replica, new Notices(shard, batch, merged.notices)));
+        sender.repeatAll();
+        tick(nowNanos);
     }
 
-    void deliver(Receipts receipts) {
-        Merged merged = unansweredByBatch.get(receipts.batch());
-        if (merged == null || merged.notices.size() != receipts.receipts().size()) {
-            return;
+    void deliver(Receipts receipts, long nowNanos) {
+        sender.receive(receipts, nowNanos);
+        send(rules.batch, nowNanos);
+    }
+
+    private void send(int least, long nowNanos) {
+        while (leader != null && waiting.notices() >= least && sender.hasRoom()) {
+            List<Part> parts = new ArrayList<>();
+            List<Notice> notices = new ArrayList<>();
+            while (notices.size() < rules.batch && !waiting.isEmpty()) {
+                Part part = waiting.remove();
+                if (isStale(part.arrivedNanos, nowNanos)) {
+                    held.remove(part.id);
+                } else {
+                    parts.add(part);
+                    notices.addAll(part.notices);
+                }
+            }
+            if (!parts.isEmpty()) {
+                CompletableFuture<Receipts> receipts = sender.carry(notices, nowNanos);
+                receipts.whenComplete((given, _) -> answer(parts, given));
+                underWay.add(new Merged(receipts, nowNanos));
+                sender.send(leader, nowNanos);
+            }
         }
-        unansweredByBatch.remove(receipts.batch());
-        notices -= merged.notices.size();
+    }
+
+    private void answer(List<Part> parts, @Nullable Receipts given) {
         int start = 0;
-        for (Part part : merged.parts) {
-            List<Receipt> share = receipts.receipts().subList(start, start + part.size);
-            toBidders.send(part.bidder, new Receipts(shard, part.batch, share));
-            start += part.size;
+        for (Part part : parts) {
+            held.remove(part.id);
+            if (given != null) {
+                int size = part.notices.size();
+                int repeats =
+                        (int) ((long) given.repeats() * size / given.receipts().size());
+                toBidders.send(
+                        part.id.bidder,
+                        new Receipts(shard, part.id.batch, given.receipts().subList(start, start + size), repeats));
+                start += size;
+            }
         }
     }
 
-    private void send(boolean onlyLosses) {
-        Merged merged = unsentByOnlyLosses.remove(onlyLosses);
-        if (merged != null) {
-            send(merged);
-        }
-    }
-
-    private void send(Merged merged) {
-        long batch = nextBatch++;
-        unansweredByBatch.put(batch, merged);
-        if (leader != null) {
-            toLedger.send(leader, new Notices(shard, batch, merged.notices));
-        }
+    private boolean isStale(long sinceNanos, long nowNanos) {
+        return nowNanos - sinceNanos >= rules.forgetMillis * Terms.NANOS_PER_MILLI;
     }
 }

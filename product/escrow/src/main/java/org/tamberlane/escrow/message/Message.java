@@ -114,12 +114,12 @@ public sealed interface Message {
 
     /** Up: wins and final losses to commit. The sender repeats them until it has their receipts. */
     record Notices(int shard, long batch, List<Notice> notices) implements Message {
-        /** Such a batch waits behind wins, and is shed first. */
+
         public boolean hasOnlyLosses() {
             return notices.stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
         }
 
-        /** Such a batch may have to wait for a search of the win log, so it is never merged with another. */
+        /** Whether it comes from a spool. */
         public boolean isForwarded() {
             return !notices.isEmpty() && notices.getFirst().custody().forwarded();
         }
@@ -169,8 +169,16 @@ public sealed interface Message {
         }
     }
 
-    /** Down: a receipt for each notice of a batch, in order, once the batch has committed. */
-    record Receipts(int shard, long batch, List<Receipt> receipts) implements Message {}
+    /**
+     * Down: a receipt for each notice of a batch, in order, once the batch has committed.
+     *
+     * @param repeats about how many of its wins changed nothing
+     */
+    record Receipts(int shard, long batch, List<Receipt> receipts, int repeats) implements Message {
+        public Receipts(int shard, long batch, List<Receipt> receipts) {
+            this(shard, batch, receipts, 0);
+        }
+    }
 
     /** Broker to every replica, repeated: asks whether its bidders may go on. */
     record PermitQuery(int shard, long id, FeedPosition applied) implements Message {}

@@ -34,10 +34,10 @@ final class Batches<T> {
             gathered = new ArrayList<>();
         }
         nextSmallNanos = nowNanos + gapNanos;
-        return due.size() <= MOST_ITEMS ? List.of(due) : split(due);
+        return due.size() <= MOST_ITEMS ? List.of(due) : split(due, MOST_ITEMS);
     }
 
-    static <T> List<List<T>> split(List<T> items) {
-        return items.stream().gather(Gatherers.windowFixed(MOST_ITEMS)).toList();
+    static <T> List<List<T>> split(List<T> items, int size) {
+        return items.stream().gather(Gatherers.windowFixed(size)).toList();
     }
 }

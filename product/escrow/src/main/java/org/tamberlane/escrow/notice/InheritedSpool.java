@@ -52,6 +52,8 @@ final class InheritedSpool {
             reading = false;
             if (failure == null) {
                 wins.inherit(left.stream().map(asForwarded).toList(), unread.remove().forwarded, nowNanos);
+                // At once: the earlier claims can be renewed only when all is read, and they expire.
+                tick(nowNanos);
             } else {
                 resumeNanos = nowNanos + FAILURE_PAUSE_NANOS;
             }

@@ -119,7 +119,10 @@ public final class Wire {
                         : out.records(batch.notices(), Parts::writeNotice);
             }
             case Receipts batch ->
-                out.choice(Type.RECEIPTS).number(batch.batch()).list(batch.receipts(), WireWriter::choice);
+                out.choice(Type.RECEIPTS)
+                        .number(batch.batch())
+                        .list(batch.receipts(), WireWriter::choice)
+                        .number(batch.repeats());
             case Claims claims -> Parts.writeClaims(out.choice(Type.CLAIMS), claims);
             case PermitQuery query -> QuorumParts.write(out.choice(Type.PERMIT_QUERY), query);
             case PermitVote vote -> QuorumParts.write(out.choice(Type.PERMIT_VOTE), vote);
@@ -169,7 +172,8 @@ public final class Wire {
                         shard,
                         in.number(),
                         packed ? in.list(MOST_PACKED_NOTICES, new NoticeRun()::read) : in.records(Parts::readNotice));
-            case RECEIPTS -> new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)));
+            case RECEIPTS ->
+                new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)), in.more() ? in.index() : 0);
             case CLAIMS -> Parts.readClaims(in, shard);
             case PERMIT_QUERY -> QuorumParts.readQuery(in, shard);
             case PERMIT_VOTE -> QuorumParts.readVote(in, shard);

@@ -7,11 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.notice.NoticeLane;
 
 class NoticeRelayTest {
     private static final long MILLI = 1_000_000;
@@ -20,7 +22,7 @@ class NoticeRelayTest {
     private record Sent(String peer, Message message) {}
 
     private final List<Sent> sent = new ArrayList<>();
-    private final NoticeRelay relay = new NoticeRelay(0, this::record, this::record, 500);
+    private final NoticeRelay relay = new NoticeRelay(0, NoticeLane.WINS, this::record, this::record, 500, 0);
 
     private void record(String peer, Message message) {
         sent.add(new Sent(peer, message));
@@ -32,22 +34,25 @@ class NoticeRelayTest {
 
     @Test
     void aFewWinsWaitForATickAndLossesForLonger() {
-        relay.follow("leader");
-        relay.add("x", batch(1, Notice.Kind.FINAL_LOSS, 3), 0);
+        relay.follow("leader", 20 * MILLI);
+        var losses = new NoticeRelay(0, NoticeLane.LOSSES, this::record, this::record, 501, 0);
+        losses.sendTo("leader");
+        losses.add("x", batch(1, Notice.Kind.FINAL_LOSS, 3), 0);
         relay.add("x", batch(2, Notice.Kind.WIN, 1), 0);
         relay.add("y", batch(1, Notice.Kind.WIN, 1), 0);
         assertThat(sent).isEmpty();
 
+        losses.tick(20 * MILLI);
         relay.tick(20 * MILLI);
         assertThat(sent).containsExactly(new Sent("leader", batch(500, Notice.Kind.WIN, 2)));
 
-        relay.tick(100 * MILLI);
+        losses.tick(100 * MILLI);
         assertThat(sent).hasSize(2).endsWith(new Sent("leader", batch(501, Notice.Kind.FINAL_LOSS, 3)));
     }
 
     @Test
     void manyWinsLeaveAtOnce() {
-        relay.follow("leader");
+        relay.follow("leader", 20 * MILLI);
         relay.add("x", batch(1, Notice.Kind.WIN, 100), 0);
 
         assertThat(sent).containsExactly(new Sent("leader", batch(500, Notice.Kind.WIN, 100)));
@@ -59,10 +64,10 @@ class NoticeRelayTest {
         relay.add("y", batch(9, Notice.Kind.WIN, 1), 0);
         relay.tick(20 * MILLI);
 
-        relay.follow("first");
-        relay.follow("second");
-        relay.deliver(new Receipts(0, 500, List.of(Receipt.GONE, Receipt.SAVED)));
-        relay.follow("third");
+        relay.follow("first", 20 * MILLI);
+        relay.follow("second", 20 * MILLI);
+        relay.deliver(new Receipts(0, 500, List.of(Receipt.GONE, Receipt.SAVED)), 20 * MILLI);
+        relay.follow("third", 20 * MILLI);
 
         assertThat(sent)
                 .containsExactly(
@@ -70,5 +75,28 @@ class NoticeRelayTest {
                         new Sent("second", batch(500, Notice.Kind.WIN, 2)),
                         new Sent("x", new Receipts(0, 8, List.of(Receipt.GONE))),
                         new Sent("y", new Receipts(0, 9, List.of(Receipt.SAVED))));
+    }
+
+    @Test
+    void whatTheWindowHasNoRoomForWaitsOnceAndTheOldestWinsLeaveFirst() {
+        relay.sendTo("leader");
+        relay.add("x", batch(1, Notice.Kind.WIN, 4_000), 0);
+        var win = new Notice(Notice.Kind.WIN, BID, 0, 0);
+        List<Notice> newer = Collections.nCopies(100, win.in(new Custody(7, 2_000, false)));
+        List<Notice> older = Collections.nCopies(100, win.in(new Custody(8, 1_000, false)));
+        for (int repeat = 0; repeat < 3; repeat++) {
+            relay.add("y", new Notices(0, 1, newer), 0);
+            relay.add("z", new Notices(0, 1, older), 0);
+            relay.add("x", batch(1, Notice.Kind.WIN, 4_000), 0);
+        }
+        assertThat(sent).hasSize(1);
+        sent.clear();
+
+        relay.deliver(new Receipts(0, 500, Collections.nCopies(4_000, Receipt.SAVED)), 300 * MILLI);
+
+        assertThat(sent)
+                .filteredOn(each -> each.peer.equals("leader"))
+                .map(Sent::message)
+                .containsExactly(new Notices(0, 501, older), new Notices(0, 502, newer));
     }
 }

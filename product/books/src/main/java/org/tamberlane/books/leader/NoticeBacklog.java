@@ -1,0 +1,87 @@
+package org.tamberlane.books.leader;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.escrow.message.MessageLimits;
+import org.tamberlane.escrow.notice.NoticeLane;
+import org.tamberlane.escrow.notice.NoticeQueue;
+
+/**
+ * The batches of notices that wait for a log entry: wins, then forwarded wins, then losses. It drops
+ * what does not fit, and the repeats of what it holds or is committing.
+ */
+final class NoticeBacklog {
+    private static final int MOST_WINS = 200_000;
+    private static final int MOST_FORWARDED = 100_000;
+    private static final int MOST_NOTICES_BEFORE_SHEDDING_LOSSES = 50_000;
+
+    /** Spools hold their wins' money, so they get one part in this many even while other wins are waiting. */
+    private static final int FORWARDED_SHARE = 8;
+
+    record BatchId(String peer, long number) {
+        BatchId(Command.Settle batch) {
+            this(batch.peer(), batch.notices().batch());
+        }
+    }
+
+    private final NoticeQueue<Command.Settle> wins = new NoticeQueue<>();
+    private final NoticeQueue<Command.Settle> forwarded = new NoticeQueue<>();
+    private final NoticeQueue<Command.Settle> losses = new NoticeQueue<>();
+    private final Set<BatchId> held = new HashSet<>();
+
+    /** How many other wins may go before the next forwarded ones. */
+    private int winsFirst;
+
+    void add(Command.Settle batch) {
+        switch (NoticeLane.of(batch.notices())) {
+            case WINS -> add(batch, wins, MOST_WINS);
+            case FORWARDED -> add(batch, forwarded, MOST_FORWARDED);
+            case LOSSES ->
+                add(batch, losses, MOST_NOTICES_BEFORE_SHEDDING_LOSSES - wins.notices() - forwarded.notices());
+        }
+    }
+
+    /** Takes a part of the {@link OverdueWins}, which are bounded already. */
+    void addOverdue(Command.Settle part) {
+        add(part, forwarded, Integer.MAX_VALUE);
+    }
+
+    /** The entry with these batches has been applied or has failed. */
+    void completed(List<BatchId> batches) {
+        batches.forEach(held::remove);
+    }
+
+    boolean hasWins() {
+        return !wins.isEmpty() || !forwarded.isEmpty();
+    }
+
+    boolean isEmpty() {
+        return !hasWins() && losses.isEmpty();
+    }
+
+    /** Moves batches to an entry until it has {@code room} notices, or for losses {@code lossRoom}. */
+    void drainTo(List<Command> entry, int room, int lossRoom) {
+        long bytes = 0;
+        for (int taken = 0; taken < (hasWins() ? room : lossRoom) && !isEmpty(); ) {
+            boolean spoolsTurn = !forwarded.isEmpty() && (wins.isEmpty() || winsFirst == 0);
+            NoticeQueue<Command.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
+            bytes += MessageLimits.bytesOf(queue.element().notices());
+            if (bytes > MessageLimits.BROKERS_NOTICES_BYTES) {
+                return;
+            }
+            Command.Settle batch = queue.remove();
+            int size = batch.notices().notices().size();
+            winsFirst = spoolsTurn ? (FORWARDED_SHARE - 1) * size : Math.max(0, winsFirst - size);
+            entry.add(batch);
+            taken += size;
+        }
+    }
+
+    private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
+        if (!batch.notices().notices().isEmpty() && queue.notices() < mostNotices && held.add(new BatchId(batch))) {
+            queue.add(batch.notices(), batch);
+        }
+    }
+}

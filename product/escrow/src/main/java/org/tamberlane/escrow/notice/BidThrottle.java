@@ -1,0 +1,113 @@
+package org.tamberlane.escrow.notice;
+
+import java.util.concurrent.CompletableFuture;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Message.Receipts;
+
+/**
+ * Lowers the share of requests that a bidder bids on while the ledger is working and still can't keep up with the wins.
+ * Only fewer bids can end that. Wins follow their bids by seconds, so it acts gently, and keeps some wins waiting. The
+ * control thread owns it.
+ */
+final class BidThrottle {
+    /** A win that is answered sooner has met no full queue. */
+    private static final double UNQUEUED_SECONDS = 0.8;
+
+    /** A shorter wait is only a burst, or a slow disk. */
+    private static final double HARMLESS_SECONDS = 1.5;
+
+    /** Each further wait of this length divides the share by e at once. */
+    private static final double STEP_SECONDS = 3;
+
+    /** A wait above this goes on lowering the share, and one below raises it. */
+    private static final double AIMED_SECONDS = 2;
+
+    private static final double SETTLING_SECONDS = 20;
+    private static final double RELEASE_PER_SECOND = 0.1;
+
+    /** About 5% of requests, before any further wait. */
+    private static final double MOST_LASTING = 3;
+
+    /** A ledger that answers nothing for this long is in an election or out of reach, and not short of capacity. */
+    private static final long SILENCE_NANOS = 1_200 * Terms.NANOS_PER_MILLI;
+
+    private static final double MOST_GROWTH = 3;
+    private static final double SMOOTHING_SECONDS = 0.5;
+
+    /** The share of repeats is that of about this many of the latest wins. */
+    private static final double RECENT_WINS = 2_000;
+
+    private static final double MOSTLY = 0.9;
+
+    /** Minus the logarithm of the share that the past waits have called for. */
+    private double lasting;
+
+    private double latestWaitSeconds;
+    private double waitSeconds;
+    private double repeatShare;
+    private int waiting;
+    private long progressNanos;
+    private long silenceEndedNanos;
+    private long lastNanos;
+
+    BidThrottle(long nowNanos) {
+        lastNanos = nowNanos;
+        silenceEndedNanos = nowNanos;
+    }
+
+    /** Follows a batch of wins that was just taken. */
+    void watch(int wins, CompletableFuture<Receipts> result) {
+        if (waiting == 0) {
+            progressNanos = lastNanos;
+        }
+        waiting += wins;
+        long takenNanos = lastNanos;
+        int waitingThen = waiting;
+        var _ = result.whenComplete((answer, _) -> {
+            if (answer != null) {
+                answered(answer, takenNanos, waitingThen);
+            }
+            waiting -= wins;
+        });
+    }
+
+    private void answered(Receipts answer, long takenNanos, int waitingThen) {
+        if (lastNanos - progressNanos >= SILENCE_NANOS) {
+            silenceEndedNanos = lastNanos;
+        }
+        progressNanos = lastNanos;
+        double seconds = Math.min(lastNanos - takenNanos, lastNanos - silenceEndedNanos) / 1e9;
+        if (seconds > UNQUEUED_SECONDS) {
+            // This is how long a win that is taken now will wait, which tells of an overload seconds sooner.
+            seconds *= Math.min((double) waiting / waitingThen, MOST_GROWTH);
+        }
+        int wins = answer.receipts().size();
+        repeatShare += (Math.min(answer.repeats(), wins) - repeatShare * wins) / (wins + RECENT_WINS);
+        // Fewer bids would not lessen a flood of repeats.
+        latestWaitSeconds = seconds * (1 - repeatShare);
+    }
+
+    /** Wins are going to the disk unsent, so the waits of the others say too little. */
+    void overflowed() {
+        latestWaitSeconds = Math.max(latestWaitSeconds, (HARMLESS_SECONDS + STEP_SECONDS) * (1 - repeatShare));
+    }
+
+    boolean seesMostlyRepeats() {
+        return repeatShare > MOSTLY;
+    }
+
+    /** Call it first in each tick. Returns the share from now on. */
+    double update(long nowNanos) {
+        double seconds = (nowNanos - lastNanos) / 1e9;
+        lastNanos = nowNanos;
+        if (waiting == 0 || nowNanos - progressNanos >= NoticeSender.STALL_NANOS) {
+            latestWaitSeconds = 0;
+        }
+        waitSeconds += (latestWaitSeconds - waitSeconds) * Math.min(1, seconds / SMOOTHING_SECONDS);
+        double change = waitSeconds < UNQUEUED_SECONDS
+                ? -RELEASE_PER_SECOND
+                : (waitSeconds - AIMED_SECONDS) / STEP_SECONDS / SETTLING_SECONDS;
+        lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
+        return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
+    }
+}
