@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
@@ -28,6 +29,24 @@ class LeasingTest {
         assertThat(rig.bid()).isTrue();
         rig.run(6_000);
         assertThat(rig.usedNanoUsd).isEqualTo(2 * BID);
+    }
+
+    @Test
+    void aWalletIsSettledUnlessItHasReportsQueuedOrABrokerToLeave() {
+        rig.wallet.receive(
+                "a",
+                new Message.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
+                rig.nowNanos);
+        assertThat(rig.wallet.isSettled(rig.nowNanos)).isTrue();
+
+        rig.listMore(40_000);
+        rig.run(800);
+        assertThat(rig.wallet.isSettled(rig.nowNanos)).isFalse();
+        rig.run(15_000);
+        assertThat(rig.wallet.isSettled(rig.nowNanos)).isTrue();
+
+        rig.wallet.disconnected(rig.wallet.broker());
+        assertThat(rig.wallet.isSettled(rig.nowNanos)).isFalse();
     }
 
     @Test

@@ -8,9 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -36,7 +37,9 @@ public final class Uplink implements AutoCloseable {
     private final List<ThreadedSpool> spools = new ArrayList<>();
     private final List<Wallet> wallets;
     private final List<NoticeCommitter> committers;
-    private final ScheduledFuture<?> ticks;
+    private Future<?> nextTick = CompletableFuture.completedFuture(null);
+    private boolean settled;
+    private volatile boolean closed;
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
@@ -67,8 +70,7 @@ public final class Uplink implements AutoCloseable {
         for (BrokerConfig broker : brokers) {
             dialersByBroker.put(broker.name(), node.dial(broker.linkAddress(), new FromBroker(broker.name())));
         }
-        ticks = control.scheduleWithFixedDelay(
-                this::tick, BidderShard.TICK_MILLIS, BidderShard.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        control.execute(this::tick);
     }
 
     /** The bidder's own region first. Its name shuffles the rest of the order, which spreads bidders over brokers. */
@@ -128,7 +130,7 @@ public final class Uplink implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        ticks.cancel(false);
+        closed = true;
         dialersByBroker.values().forEach(Dialer::close);
         for (ThreadedSpool spool : spools) {
             spool.close();
@@ -151,13 +153,39 @@ public final class Uplink implements AutoCloseable {
     }
 
     private void tick() {
+        if (closed) {
+            return;
+        }
         try {
             shards.forEach(shard -> shard.tick(System.nanoTime()));
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);
+            settled = isSettled();
+            nextTick = control.schedule(
+                    this::tick,
+                    settled ? BidderShard.SETTLED_TICK_MILLIS : BidderShard.TICK_MILLIS,
+                    TimeUnit.MILLISECONDS);
         } catch (RuntimeException | Error e) {
             Node.crash(e);
         }
+    }
+
+    /** Ends a long wait for the next tick, if something has come up. */
+    private void tickIfUnsettled() {
+        if (settled && !isSettled()) {
+            nextTick.cancel(false);
+            tick();
+        }
+    }
+
+    private boolean isSettled() {
+        long nowNanos = System.nanoTime();
+        for (BidderShard shard : shards) {
+            if (!shard.isSettled(nowNanos)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private @Nullable Dialer connected(String broker) {
@@ -181,6 +209,7 @@ public final class Uplink implements AutoCloseable {
                     reply.terms().requireFit(shards.size());
                 }
                 shard.receive(broker, message, System.nanoTime());
+                tickIfUnsettled();
             } catch (RuntimeException e) {
                 Node.crash(e); // A reply that was half applied may have left a recall out.
             }
@@ -189,6 +218,7 @@ public final class Uplink implements AutoCloseable {
         @Override
         public void closed(Link link) {
             wallets.forEach(wallet -> wallet.disconnected(broker));
+            tickIfUnsettled();
         }
     }
 }

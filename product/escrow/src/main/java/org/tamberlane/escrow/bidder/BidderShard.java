@@ -11,6 +11,9 @@ public final class BidderShard {
     /** How often to call {@link #tick}. */
     public static final long TICK_MILLIS = 10;
 
+    /** The same while it {@link #isSettled}. A renewal is due at every other one, and shares a packet with the notices. */
+    public static final long SETTLED_TICK_MILLIS = 50;
+
     /** Links open in any order. Taking the first broker, and then moving to the best, would fill two leases. */
     private static final long BEST_BROKER_WAIT_NANOS = 1_500 * Terms.NANOS_PER_MILLI;
 
@@ -50,6 +53,11 @@ public final class BidderShard {
     public void close(long nowNanos) {
         wallet.close(nowNanos);
         committer.hurry();
+    }
+
+    /** Whether nothing waits for the next tick but the usual renewal and new notices. Any message may end that. */
+    public boolean isSettled(long nowNanos) {
+        return wallet.isSettled(nowNanos) && committer.isKeepingUp();
     }
 
     public void receive(String broker, Message message, long nowNanos) {

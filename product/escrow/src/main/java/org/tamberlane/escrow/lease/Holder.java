@@ -90,13 +90,18 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     public final boolean isRenewalDue(long nowNanos) {
-        return ((reportsLeftOver || listingsLeftOver || hurried) && lastReply == sequence)
+        return (hasMoreToSend() && lastReply == sequence)
                 || nowNanos - askedNanos >= Math.max(RENEW_NANOS, LARGE_RETRY_NANOS * largeUnanswered);
     }
 
     /** Makes the next renewal due as soon as the last is answered. */
     protected final void hurry() {
         hurried = true;
+    }
+
+    /** Whether the next renewal is due as soon as the last is answered. */
+    public final boolean hasMoreToSend() {
+        return reportsLeftOver || listingsLeftOver || hurried;
     }
 
     /** The grantor has a new leader, which will never answer what the last one was sent. */

@@ -171,6 +171,11 @@ public final class NoticeCommitter {
         return inMemory.get() >= fullAt;
     }
 
+    /** Whether every notice so far has left with the first tick after it came, and none is on disk. */
+    public boolean isKeepingUp() {
+        return forwarder.isIdle() && !isOverloaded() && senders.stream().allMatch(NoticeSender::hasRoom);
+    }
+
     public int noticesInMemory() {
         return inMemory.get();
     }

@@ -38,6 +38,10 @@ final class SpoolForwarder {
         lookAtDisk();
     }
 
+    boolean isIdle() {
+        return !busy && !mayHoldWins;
+    }
+
     void tick(long nowNanos) {
         if (busy || !mayHoldWins || nowNanos - resumeNanos < 0) {
             return;
