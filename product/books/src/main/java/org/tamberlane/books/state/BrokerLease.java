@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.math.BigInteger;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ public final class BrokerLease {
 
     /** Kept by its accounts. */
     final WideSum heldNanoUsd = new WideSum();
+
+    private @Nullable LedgerAccount[] newestByCampaign = {};
 
     BrokerLease(Lease<LedgerAccount> lease, String holder, String region) {
         this.lease = lease;
@@ -54,14 +57,29 @@ public final class BrokerLease {
     }
 
     public @Nullable LedgerAccount account(int campaign, int generation) {
-        return lease.account(campaign, generation);
+        LedgerAccount newest = newestAccount(campaign);
+        return newest != null && newest.generation == generation ? newest : lease.account(campaign, generation);
+    }
+
+    /** The campaign's account that was opened last, unless that has settled. Finding it waits for memory only once. */
+    @Nullable
+    LedgerAccount newestAccount(int campaign) {
+        return campaign >= 0 && campaign < newestByCampaign.length ? newestByCampaign[campaign] : null;
     }
 
     public Collection<LedgerAccount> accounts() {
         return lease.accounts();
     }
 
+    void opened(LedgerAccount account) {
+        newestByCampaign = ObjectArrays.grow(newestByCampaign, account.campaign + 1);
+        newestByCampaign[account.campaign] = account;
+    }
+
     void remove(LedgerAccount account) {
+        if (account.equals(newestAccount(account.campaign))) {
+            newestByCampaign[account.campaign] = null;
+        }
         lease.remove(account);
     }
 

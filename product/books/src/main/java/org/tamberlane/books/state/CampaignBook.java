@@ -176,7 +176,9 @@ public final class CampaignBook extends Page {
     /** What a day's budget and the total budget both leave for grants. Late write-offs count, as the exchange bills them. */
     public long freeNanoUsd(Day day) {
         long ofDay = day.budgetNanoUsd - day.committedNanoUsd() - lateWriteOffsNanoUsd(day);
-        long ofTotal = terms.totalNanoUsd() - lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
+        long ofTotal = terms.totalNanoUsd() == Long.MAX_VALUE
+                ? ofDay
+                : terms.totalNanoUsd() - lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
         return Math.max(0, Math.min(ofDay, ofTotal));
     }
 
@@ -195,7 +197,7 @@ public final class CampaignBook extends Page {
 
     /** The day that an account's totals are counted on, for the pacer. Tomorrow's accounts count on today. */
     public Day countedOn(Day ofAccount) {
-        return ofAccount.equals(days.tomorrow()) ? today() : ofAccount;
+        return ofAccount.earlier != null && ofAccount.equals(days.tomorrow()) ? today() : ofAccount;
     }
 
     /** What may be granted: money that can be bid on either of two days needs room in both. */
@@ -288,7 +290,7 @@ public final class CampaignBook extends Page {
     }
 
     private void check(Day day, long chargedNanoUsd, long heldNanoUsd) {
-        if (chargedNanoUsd + heldNanoUsd > uncommittedNanoUsd(day)
+        if ((chargedNanoUsd + heldNanoUsd > 0 && chargedNanoUsd + heldNanoUsd > uncommittedNanoUsd(day))
                 || day.chargedNanoUsd + chargedNanoUsd < 0
                 || day.heldNanoUsd + heldNanoUsd < 0) {
             throw new IllegalStateException(

@@ -2,9 +2,7 @@ package org.tamberlane.books.state;
 
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.PlanMark;
@@ -25,7 +23,7 @@ public final class Day {
 
     private final int epochDay;
     private final long startMillis;
-    private final SortedMap<String, Totals> totalsByExchange = new TreeMap<>();
+    final ExchangeTotals totals = new ExchangeTotals();
     long endMillis;
     long budgetNanoUsd;
     long chargedNanoUsd;
@@ -143,7 +141,7 @@ public final class Day {
 
     /** A copy. */
     public SortedMap<String, Totals> totalsByExchange() {
-        return new TreeMap<>(totalsByExchange);
+        return totals.toMap();
     }
 
     /** Whether nothing is held, and any further notice would be past the horizon. */
@@ -156,19 +154,15 @@ public final class Day {
         sharedNanoUsd = nanoUsd;
     }
 
-    Set<String> exchanges() {
-        return totalsByExchange.keySet();
-    }
-
     void count(String exchange, WinRow win) {
-        totalsByExchange.merge(exchange, win.totals(), Totals::plus);
-        if (win.timing() != WinRow.Timing.IN_WINDOW) {
+        totals.add(exchange, win);
+        if (win.timing() != WinRow.Timing.IN_WINDOW && (win.isCorrection() || win.writtenOffNanoUsd() != 0)) {
             sumLateWriteOffs();
         }
     }
 
     private void sumLateWriteOffs() {
-        Totals all = totalsByExchange.values().stream().reduce(Totals.NONE, Totals::plus);
+        Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
         lateWriteOffsNanoUsd = all.afterLossNanoUsd()
                 .add(all.afterWindowNanoUsd())
                 .min(BigInteger.valueOf(MOST_WRITE_OFFS_NANO_USD))
@@ -188,7 +182,7 @@ public final class Day {
                 .number(resolvedNanoUsd)
                 .number(lapsedNanoUsd);
         out.number(replannedMillis).number(chargedWhenReplannedNanoUsd).number(lastStampMillis);
-        Totals.writeByExchange(out, totalsByExchange);
+        Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
     }
@@ -203,7 +197,7 @@ public final class Day {
         day.replannedMillis = in.number();
         day.chargedWhenReplannedNanoUsd = in.amount();
         day.lastStampMillis = in.amount();
-        day.totalsByExchange.putAll(Totals.readByExchange(in));
+        Totals.readByExchange(in).forEach(day.totals::add);
         day.sumLateWriteOffs();
         if (in.more()) {
             day.awaited = in.flag();

@@ -52,6 +52,9 @@ final class Days {
 
     @Nullable
     Day get(int epochDay) {
+        if (today.epochDay() == epochDay) {
+            return today;
+        }
         for (int i = byDate.size() - 1; i >= 0; i--) {
             if (byDate.get(i).epochDay() == epochDay) {
                 return byDate.get(i);
@@ -142,7 +145,7 @@ final class Days {
                 && day.lastStampMillis < oldestStampMillis
                 && day.earlier == null
                 && day.heldNanoUsd == 0
-                && day.totalsByExchange().isEmpty()
+                && day.totals.size() == 0
                 && !hasAccounts.test(day)
                 && !isShared(day));
     }

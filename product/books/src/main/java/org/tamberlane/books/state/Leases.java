@@ -107,6 +107,7 @@ final class Leases implements Grantor<LedgerAccount> {
         book.beforeChange();
         var account = new LedgerAccount(book, generation, book.days.leased(), byId.get(lease.id()));
         book.accounts.add(account);
+        account.lease().opened(account);
         return account;
     }
 
@@ -133,6 +134,7 @@ final class Leases implements Grantor<LedgerAccount> {
     /** Takes an account of a snapshot. */
     void load(LedgerAccount account) {
         account.lease().lease.restore(account);
+        account.lease().opened(account);
         account.recount();
         account.lease().heldNanoUsd.add(account.heldNanoUsd());
         periods.load(account);

@@ -24,6 +24,7 @@ public final class LedgerAccount extends Account {
     /** Pairs of an open period and its used less its resolved money, oldest first. */
     private long[] openPeriods = LongArrays.EMPTY_ARRAY;
 
+    private int openPeriodsStart;
     private int openPeriodsEnd;
 
     // The reported totals, for snapshots: a lease changes the account's own before the page can be preserved.
@@ -41,6 +42,7 @@ public final class LedgerAccount extends Account {
     private long resolvedNanoUsd;
     private long lapsedNanoUsd;
     private long heldNanoUsd;
+    private boolean recalled;
     private boolean deleted;
 
     LedgerAccount(CampaignBook book, int generation, Day day, BrokerLease lease) {
@@ -73,7 +75,7 @@ public final class LedgerAccount extends Account {
 
     /** Whether it can still be granted money. */
     public boolean isCurrent() {
-        return generation == book.listing.generation() && !lease.hasEnded();
+        return !recalled && !lease.hasEnded();
     }
 
     /** Must follow each change of the reported totals. */
@@ -141,7 +143,7 @@ public final class LedgerAccount extends Account {
      */
     boolean holdUntilClosing(long period) {
         long nanoUsd = unspentNanoUsd();
-        for (int i = 0; i < openPeriodsEnd; i += 2) {
+        for (int i = openPeriodsStart; i < openPeriodsEnd; i += 2) {
             nanoUsd += openPeriods[i] > period ? openPeriods[i + 1] : 0;
         }
         if (nanoUsd <= 0) {
@@ -158,18 +160,18 @@ public final class LedgerAccount extends Account {
             return;
         }
         book.beforeChange();
-        int open = 0;
-        for (int i = 0; i < openPeriodsEnd; i += 2) {
-            if (timeline.isOpen(openPeriods[i])) {
-                openPeriods[open++] = openPeriods[i];
-                openPeriods[open++] = openPeriods[i + 1];
-            } else {
+        for (int i = openPeriodsStart; i < openPeriodsEnd; i += 2) {
+            if (!timeline.isOpen(openPeriods[i])) {
                 unresolvedInClosedPeriodsNanoUsd += openPeriods[i + 1];
                 lapseAllBut(claimedNanoUsd);
+                System.arraycopy(
+                        openPeriods, openPeriodsStart, openPeriods, openPeriodsStart + 2, i - openPeriodsStart);
+                openPeriodsStart += 2;
+            } else if (!timeline.closesAhead()) {
+                break;
             }
         }
         lapseAllBut(claimedNanoUsd);
-        openPeriodsEnd = open;
         // What lapses may have been granted since midnight, so it leaves the earlier day's share as it is.
         rebalance(false, day, 0);
     }
@@ -181,7 +183,8 @@ public final class LedgerAccount extends Account {
 
     /** Releases the money of a bid that was just resolved, and charges its day in the same move. */
     void release(Bid bid, long chargedNanoUsd) {
-        rebalance(bid.day() != day.epochDay(), Objects.requireNonNull(book.day(bid.day())), chargedNanoUsd);
+        boolean ofEarlier = bid.day() != day.epochDay();
+        rebalance(ofEarlier, ofEarlier ? Objects.requireNonNull(book.day(bid.day())) : day, chargedNanoUsd);
     }
 
     private void rebalance(boolean settlesEarlier, Day chargedOn, long chargedNanoUsd) {
@@ -190,11 +193,17 @@ public final class LedgerAccount extends Account {
         book.rehold(day, held - heldNanoUsd, settlesEarlier, chargedOn, chargedNanoUsd);
         lease.heldNanoUsd.add(held - heldNanoUsd);
         heldNanoUsd = held;
-        recount();
+        count();
+    }
+
+    /** Must follow each change of the campaign's generation. */
+    void recount() {
+        recalled = generation != book.listing.generation();
+        count();
     }
 
     /** Brings the campaign's sums in line with this account, and deletes it if it has settled. */
-    void recount() {
+    private void count() {
         boolean current = isCurrent();
         long leased = current ? leasedNanoUsd() : 0;
         int wanting = current && unmetNanoUsd() > 0 ? 1 : 0;
@@ -209,11 +218,18 @@ public final class LedgerAccount extends Account {
         }
     }
 
-    /** Reads what a notice or a report will change. See {@link Prefetch}. */
+    /** Reads each cache line of its own fields, which are laid out as the JVM likes: numbers first, and references last. */
+    long touchOwn() {
+        return campaign + bookedUsedNanoUsd + heldNanoUsd + lease.id();
+    }
+
+    /** Reads the rest of what a notice or a report will change. See {@link Prefetch}. */
     long touch() {
-        return heldNanoUsd
-                + day.heldNanoUsd
-                + day.usedNanoUsd
+        return day.heldNanoUsd
+                + day.resolvedNanoUsd
+                + day.epochDay()
+                + book.leasedNanoUsd
+                + book.changeCount()
                 + (openPeriodsEnd == 0 ? 0 : openPeriods[openPeriodsEnd - 1]);
     }
 
@@ -229,7 +245,7 @@ public final class LedgerAccount extends Account {
     }
 
     void forEachOpenPeriod(LongConsumer action) {
-        for (int i = 0; i < openPeriodsEnd; i += 2) {
+        for (int i = openPeriodsStart; i < openPeriodsEnd; i += 2) {
             action.accept(openPeriods[i]);
         }
     }
@@ -251,8 +267,8 @@ public final class LedgerAccount extends Account {
                 .number(resolvedNanoUsd)
                 .number(lapsedNanoUsd)
                 .number(heldNanoUsd);
-        out.number(openPeriodsEnd);
-        for (int i = 0; i < openPeriodsEnd; i++) {
+        out.number(openPeriodsEnd - openPeriodsStart);
+        for (int i = openPeriodsStart; i < openPeriodsEnd; i++) {
             out.number(openPeriods[i]);
         }
     }
@@ -288,16 +304,29 @@ public final class LedgerAccount extends Account {
         book.countedOn(day).lapsedNanoUsd += lapsing;
     }
 
+    /** Moves the periods to the start of an array with room to spare, and returns by how much they moved. */
+    private int makeRoomForPeriod() {
+        int moved = openPeriodsStart;
+        int length = openPeriodsEnd - moved;
+        long[] target =
+                4 * moved > length + 2 ? openPeriods : new long[Math.max(FIRST_PERIODS_ROOM, length + length / 2 + 2)];
+        System.arraycopy(openPeriods, moved, target, 0, length);
+        openPeriods = target;
+        openPeriodsStart = 0;
+        openPeriodsEnd = length;
+        return moved;
+    }
+
     private boolean addToPeriod(long period, long nanoUsd) {
         int next = openPeriodsEnd;
-        while (next > 0 && openPeriods[next - 2] > period) {
+        while (next > openPeriodsStart && openPeriods[next - 2] > period) {
             next -= 2;
         }
-        if (next > 0 && openPeriods[next - 2] == period) {
+        if (next > openPeriodsStart && openPeriods[next - 2] == period) {
             openPeriods[next - 1] += nanoUsd;
             return false;
         }
-        openPeriods = LongArrays.grow(openPeriods, Math.max(FIRST_PERIODS_ROOM, openPeriodsEnd + 2));
+        next -= openPeriodsEnd + 2 > openPeriods.length ? makeRoomForPeriod() : 0;
         System.arraycopy(openPeriods, next, openPeriods, next + 2, openPeriodsEnd - next);
         openPeriods[next] = period;
         openPeriods[next + 1] = nanoUsd;

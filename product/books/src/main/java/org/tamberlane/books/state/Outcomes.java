@@ -4,7 +4,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -116,6 +115,8 @@ final class Outcomes {
         unpriced.dropBefore(timeline.oldestStampMillis());
         recent.forgetBefore(timeline.oldestStampMillis());
         won.dropBefore(timeline.oldestStampMillis());
+        won.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
+        unpriced.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
     }
 
     List<Refusals> refusals() {
@@ -203,10 +204,7 @@ final class Outcomes {
     private void correct(RecordedWin before, Notice notice, CampaignBook book, Consumer<WinRow> winLog) {
         Day day = openDay(book, before.day());
         // A repeat that names another campaign, exchange or amount than the first must not take back what isn't there.
-        if (day == null
-                || !day.totalsByExchange()
-                        .getOrDefault(countedUnder(notice.bid(), day.exchanges()), Totals.NONE)
-                        .includes(before.totals())) {
+        if (day == null || !day.totals.get(countedUnder(notice.bid(), day)).includes(before.totals())) {
             return;
         }
         Bid bid = notice.bid();
@@ -228,7 +226,7 @@ final class Outcomes {
     }
 
     private void log(WinRow row, Day day, Consumer<WinRow> winLog) {
-        day.count(countedUnder(row.bid(), day.exchanges()), row);
+        day.count(countedUnder(row.bid(), day), row);
         wins++;
         if (row.writtenOffNanoUsd() > 0 && timeline.format() >= Format.RECORDS) {
             writtenOff = writtenOff.plus(row.totals().newWriteOffs());
@@ -243,7 +241,10 @@ final class Outcomes {
         }
         long today = timeline.wallMillis() / DAY_MILLIS;
         SortedMap<String, Long> refusals = refusalsOn(today);
-        refusals.merge(countedUnder(bid, refusals.keySet()), 1L, Long::sum);
+        refusals.merge(
+                countedUnder(bid, refusals.size() < MOST_EXCHANGES || refusals.containsKey(bid.exchange())),
+                1L,
+                Long::sum);
         if (timeline.format() < Format.RECORDS) {
             refusalsByUtcDay.headMap(today - timeline.settings().historyDays()).clear();
         } else if (refusalsByUtcDay.size() > timeline.settings().historyDays() + 1) {
@@ -252,9 +253,12 @@ final class Outcomes {
         }
     }
 
-    /** The name to count a bid's notice under, on a day that has figures under these. */
-    private String countedUnder(Bid bid, Set<String> names) {
-        boolean fits = names.size() < MOST_EXCHANGES || names.contains(bid.exchange());
+    private String countedUnder(Bid bid, Day day) {
+        return countedUnder(bid, day.totals.size() < MOST_EXCHANGES || day.totals.has(bid.exchange()));
+    }
+
+    /** The name to count a bid's notice under, given whether its day's figures have room for its exchange. */
+    private String countedUnder(Bid bid, boolean fits) {
         return fits || timeline.format() < Format.BOUNDED_EXCHANGES ? bid.exchange() : OTHER_EXCHANGES;
     }
 

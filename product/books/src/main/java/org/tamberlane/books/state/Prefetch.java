@@ -1,9 +1,7 @@
 package org.tamberlane.books.state;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
 
@@ -13,55 +11,83 @@ import org.tamberlane.escrow.message.Report;
  */
 final class Prefetch {
     private final Leases leases;
+    private final Outcomes outcomes;
 
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    Prefetch(Leases leases) {
+    Prefetch(Leases leases, Outcomes outcomes) {
+        this.outcomes = outcomes;
         this.leases = leases;
     }
 
     void notices(List<Notice> notices) {
-        List<LedgerAccount> accounts = new ArrayList<>(notices.size());
+        var accounts = new LedgerAccount[notices.size()];
+        int found = 0;
+        boolean hasWins = false;
         for (Notice notice : notices) {
-            Bid bid = notice.bid();
-            add(accounts, leases.get(bid.brokerLease()), bid.campaign(), bid.generation());
+            found += add(
+                    accounts,
+                    found,
+                    leases.get(notice.bid().brokerLease()),
+                    notice.bid().campaign());
+            hasWins |= notice.kind() != Notice.Kind.FINAL_LOSS;
         }
-        read(accounts);
+        read(accounts, found);
+        sum += outcomes.won.touch(notices) + outcomes.lost.touch(notices);
+        if (hasWins) {
+            readForWins(accounts, found);
+        }
     }
 
     void reports(long lease, List<Report> reports) {
-        List<LedgerAccount> accounts = new ArrayList<>(reports.size());
+        var accounts = new LedgerAccount[reports.size()];
+        int found = 0;
         BrokerLease held = leases.get(lease);
         for (Report report : reports) {
-            add(accounts, held, report.campaign(), report.generation());
+            found += add(accounts, found, held, report.campaign());
         }
-        read(accounts);
-    }
-
-    private static void add(List<LedgerAccount> accounts, @Nullable BrokerLease lease, int campaign, int generation) {
-        LedgerAccount account = lease == null ? null : lease.account(campaign, generation);
-        if (account != null) {
-            accounts.add(account);
-        }
-    }
-
-    private void read(List<LedgerAccount> accounts) {
+        read(accounts, found);
         long read = 0;
-        for (LedgerAccount account : accounts) {
-            read += account.grantedNanoUsd + account.heldNanoUsd();
-        }
-        for (LedgerAccount account : accounts) {
-            read += account.touch()
-                    + account.book().leasedNanoUsd
-                    + account.book().changeCount();
-        }
-        for (LedgerAccount account : accounts) {
-            CampaignBook book = account.book();
+        for (int i = 0; i < found; i++) {
+            CampaignBook book = accounts[i].book();
             read += book.terms.totalNanoUsd()
                     + book.listing.generation()
-                    + book.today().epochDay();
+                    + book.days.today().epochDay();
+        }
+        sum += read;
+    }
+
+    private static int add(LedgerAccount[] accounts, int place, @Nullable BrokerLease lease, int campaign) {
+        LedgerAccount account = lease == null ? null : lease.newestAccount(campaign);
+        if (account == null) {
+            return 0;
+        }
+        accounts[place] = account;
+        return 1;
+    }
+
+    private void read(LedgerAccount[] accounts, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += accounts[i].touchOwn();
+        }
+        for (int i = 0; i < count; i++) {
+            read += accounts[i].touch();
+        }
+        sum += read;
+    }
+
+    private void readForWins(LedgerAccount[] accounts, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            CampaignBook book = accounts[i].book();
+            read += book.days.today().epochDay() + book.terms.totalNanoUsd();
+        }
+        for (int i = 0; i < count; i++) {
+            read += accounts[i].day().totals.touch()
+                    + accounts[i].book().terms.id().length();
         }
         sum += read;
     }

@@ -69,7 +69,7 @@ public final class ShardState {
         periods = new Periods(timeline, claimants);
         leases = new Leases(timeline, campaigns, periods);
         outcomes = new Outcomes(timeline, new Charges(timeline, leases, periods, claimants), claimants);
-        prefetch = new Prefetch(leases);
+        prefetch = new Prefetch(leases, outcomes);
     }
 
     public Result apply(Command command, Consumer<WinRow> winLog) {
