@@ -99,17 +99,8 @@ public record WinRow(
         return corrected == null ? recorded.totals() : recorded.totals().minus(corrected.totals());
     }
 
-    /** In the shard's format, as every replica must write the same bytes whatever its build. */
-    public void write(WireWriter out, int format) {
-        out.header(format).record(this, WinRow::writeFields);
-    }
-
-    public static WinRow read(WireReader in) {
-        in.header("win row");
-        return in.record(WinRow::readFields);
-    }
-
-    private static void writeFields(WireWriter out, WinRow row) {
+    /** As formats 1 to 3 store it. See {@link WinRows}. */
+    static void writeUnpacked(WireWriter out, WinRow row) {
         out.text(row.campaign).record(row.notice, Parts::writeNotice);
         out.number(row.recorded.chargedNanoUsd()).choice(row.timing());
         if (out.has(Format.RECORDS)) {
@@ -118,7 +109,7 @@ public record WinRow(
         }
     }
 
-    private static WinRow readFields(WireReader in) {
+    static WinRow readUnpacked(WireReader in) {
         String campaign = in.text();
         Notice notice = in.record(Parts::readNotice);
         long chargedNanoUsd = in.amount();

@@ -28,10 +28,10 @@ class CorrectionTest {
     void theRowsSumToTheSpendAndReadBack() {
         assertThat(story.wins.stream().map(WinRow::totals).reduce(Totals::plus))
                 .contains(story.spend().totals());
-        for (WinRow row : story.wins) {
+        for (int format : List.of(Format.RECORDS, Format.NEWEST)) {
             var out = new WireWriter();
-            row.write(out, Format.NEWEST);
-            assertThat(WinRow.read(new WireReader(out.toBytes()))).isEqualTo(row);
+            WinRows.write(out, story.wins, format);
+            assertThat(WinRows.read(new WireReader(out.toBytes()))).isEqualTo(story.wins);
         }
     }
 

@@ -85,7 +85,9 @@ class ReleasedLogTest {
     private static byte[] replay(Books books, List<byte[]> entries) {
         var rows = new WireWriter();
         entries.forEach(entry -> books.apply(
-                entry, row -> row.write(rows, books.state().timeline().format())));
+                entry,
+                row -> WinRows.write(
+                        rows, List.of(row), books.state().timeline().format())));
         return rows.toBytes();
     }
 

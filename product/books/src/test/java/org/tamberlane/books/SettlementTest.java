@@ -6,6 +6,7 @@ import static org.tamberlane.books.Story.UNTIL_CLOSED;
 
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
@@ -187,8 +188,8 @@ class SettlementTest {
                         Map.entry("b", new Totals(5 * DOLLAR / 4, 0, 0, 0, 2, 0)));
         WinRow last = story.wins.getLast();
         var out = new WireWriter();
-        last.write(out, Format.NEWEST);
-        assertThat(WinRow.read(new WireReader(out.toBytes()))).isEqualTo(last);
+        WinRows.write(out, List.of(last), Format.NEWEST);
+        assertThat(WinRows.read(new WireReader(out.toBytes()))).containsExactly(last);
         assertThat(last.flags()).containsExactly("unpriced");
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
@@ -143,7 +144,8 @@ final class PlayedBroker implements LinkListener {
 
     private void send(Message message) {
         if (link != null) {
-            link.send(Wire.encode(message));
+            link.send(Wire.encode(
+                    message, lease == null ? Format.RECORDS : lease.terms().format()));
         }
     }
 }

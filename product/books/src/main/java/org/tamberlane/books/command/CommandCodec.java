@@ -62,7 +62,7 @@ public final class CommandCodec {
         int format = in.header("log entry");
         List<Command> commands;
         try {
-            commands = in.records(CommandCodec::read);
+            commands = in.records(fields -> read(fields, format));
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedException("damaged log entry: " + e.getMessage());
         }
@@ -87,8 +87,9 @@ public final class CommandCodec {
             case Command.OpenLease open ->
                 Wire.write(out.choice(Type.OPEN_LEASE).text(open.peer()), open.open());
             case Command.Renew renew ->
-                Wire.write(out.choice(Type.RENEW).text(renew.peer()), renew.renewal(), out.format())
-                        .records(renew.allotments(), CommandCodec::writeAllotment);
+                writeAllotments(
+                        Wire.write(out.choice(Type.RENEW).text(renew.peer()), renew.renewal(), out.format()),
+                        renew.allotments());
             case Command.Settle settle ->
                 Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices(), out.format())
                         .records(settle.findings(), Finding::write);
@@ -130,7 +131,7 @@ public final class CommandCodec {
         }
     }
 
-    private static Command read(WireReader in) {
+    private static Command read(WireReader in, int format) {
         return switch (in.choice(TYPES)) {
             case STEP -> new Command.Step(in.amount(), in.amount());
             case WALL_TIME ->
@@ -141,8 +142,7 @@ public final class CommandCodec {
                         in.more() ? in.optional(BooksSettings::read) : null);
             case CONFIGURE -> new Command.Configure(in.record(BooksSettings::read));
             case OPEN_LEASE -> new Command.OpenLease(in.text(), readMessage(in, Open.class));
-            case RENEW ->
-                new Command.Renew(in.text(), readMessage(in, Renewal.class), in.records(CommandCodec::readAllotment));
+            case RENEW -> new Command.Renew(in.text(), readMessage(in, Renewal.class), readAllotments(in, format));
             case SETTLE ->
                 new Command.Settle(
                         in.text(), readMessage(in, Notices.class), in.more() ? in.records(Finding::read) : List.of());
@@ -174,6 +174,25 @@ public final class CommandCodec {
             throw new MalformedException("expected a message of type " + type.getSimpleName());
         }
         return type.cast(message);
+    }
+
+    private static void writeAllotments(WireWriter out, List<Allotment> allotments) {
+        if (out.has(Format.PACKED_ROWS)) {
+            out.list(
+                    allotments,
+                    (item, each) -> item.number(each.campaign())
+                            .number(each.generation())
+                            .money(each.grantedNanoUsd())
+                            .money(each.ceilingNanoUsd()));
+        } else {
+            out.records(allotments, CommandCodec::writeAllotment);
+        }
+    }
+
+    private static List<Allotment> readAllotments(WireReader in, int format) {
+        return format >= Format.PACKED_ROWS
+                ? in.list(item -> new Allotment(item.index(), item.index(), item.money(), item.money()))
+                : in.records(CommandCodec::readAllotment);
     }
 
     private static void writeAllotment(WireWriter out, Allotment allotment) {

@@ -58,6 +58,9 @@ public final class Format {
 
     // Stored bytes
 
+    /** The win rows of one entry are written as differences from the one before, and allotments have no records. */
+    public static final int PACKED_ROWS = 4;
+
     /** Between broker and ledger, and in the log, notices and reports are written as differences from the one before. */
     public static final int PACKED_MESSAGES = 4;
 

@@ -17,12 +17,11 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRows;
 import org.tamberlane.books.history.History;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.ledger.DataDir;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.Segments;
@@ -142,9 +141,8 @@ public final class Backup {
                 throw new IOException("blocks are missing at offset " + end);
             }
             end = block.endOffset();
-            for (var rows = new WireReader(block.bytes(), block.rowsStart(), block.rowsEnd());
-                    holdWins && !rows.atEnd(); ) {
-                var _ = WinRow.read(rows);
+            if (holdWins) {
+                var _ = WinRows.read(block.rows());
             }
         }
         return end;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.WireReader;
 
 /**
  * The wins of one log entry, or one record of the history. Every replica writes the same bytes at the same offset.
@@ -101,6 +102,10 @@ public record Block(byte[] bytes, int start) {
 
     public long endOffset() {
         return offset() + length();
+    }
+
+    public WireReader rows() {
+        return new WireReader(bytes, rowsStart(), rowsEnd());
     }
 
     public int rowsStart() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRows;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
@@ -24,7 +26,6 @@ import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.consensus.ReplicatedState;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.history.HistoryFiles;
@@ -123,10 +124,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         awaitWhole();
         lock.lock();
         try {
-            List<Result> results = books.applyLogged(
-                    entry, row -> row.write(rows, books.state().timeline().format()));
+            List<WinRow> wins = new ArrayList<>();
+            List<Result> results = books.applyLogged(entry, wins::add);
             history.flush();
-            if (rows.size() > 0) {
+            if (!wins.isEmpty()) {
+                WinRows.write(rows, wins, books.state().timeline().format());
                 winLog.append(books.state().timeline().reachedWallMillis(), rows.toBytes());
                 rows.clear();
             }
@@ -212,12 +214,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     void scanWins(long fromRow, Shard.WinVisitor visitor) throws IOException, InterruptedException {
 
         winLog.scan(fromRow, winLog.endOffset(), block -> {
-            WireReader in = new WireReader(block.bytes(), block.rowsStart(), block.rowsEnd());
-            for (long row = block.offset(); !in.atEnd(); row++) {
-                WinRow win = WinRow.read(in);
-                if (row >= fromRow) {
-                    visitor.visit(row, win);
-                }
+            List<WinRow> wins = WinRows.read(block.rows());
+            for (int place = Math.clamp(fromRow - block.offset(), 0, wins.size()); place < wins.size(); place++) {
+                visitor.visit(block.offset() + place, wins.get(place));
             }
         });
     }

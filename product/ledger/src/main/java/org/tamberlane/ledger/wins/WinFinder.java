@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRows;
 import org.tamberlane.books.leader.WinSearch;
-import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
@@ -92,7 +92,8 @@ public final class WinFinder implements WinSearch.Log {
             List<Block> blocks = winLog.segments().read(offset);
             if (!blocks.isEmpty()) {
                 firstRecordedMillisByStart.put(
-                        offset, WinRow.read(rows(blocks.getFirst())).ledgerMillis());
+                        offset,
+                        WinRows.read(blocks.getFirst().rows()).getFirst().ledgerMillis());
             }
         }
         return firstRecordedMillisByStart.getOrDefault(offset, 0L);
@@ -101,16 +102,11 @@ public final class WinFinder implements WinSearch.Log {
     private Contents read(long start, long end, WinSearch search) throws IOException, InterruptedException {
         Set<Long> minutes = new HashSet<>();
         winLog.scan(start, end, block -> {
-            for (WireReader in = rows(block); !in.atEnd(); ) {
-                WinRow row = WinRow.read(in);
+            for (WinRow row : WinRows.read(block.rows())) {
                 minutes.add(row.bid().stampMillis() / MINUTE_MILLIS);
                 search.offer(row);
             }
         });
         return new Contents(end, minutes);
-    }
-
-    private static WireReader rows(Block block) {
-        return new WireReader(block.bytes(), block.rowsStart(), block.rowsEnd());
     }
 }

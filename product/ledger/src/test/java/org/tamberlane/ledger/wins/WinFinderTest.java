@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRows;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
@@ -90,8 +91,8 @@ class WinFinderTest {
     private void append(Bid bid, int hour) throws IOException {
         var notice = new Notice(Notice.Kind.WIN, bid, 1, 0);
         var out = new WireWriter();
-        new WinRow("c", notice, RecordedWin.of(notice, 0, 1, WinRow.Timing.IN_WINDOW), null, hour * HOUR)
-                .write(out, Format.NEWEST);
+        var row = new WinRow("c", notice, RecordedWin.of(notice, 0, 1, WinRow.Timing.IN_WINDOW), null, hour * HOUR);
+        WinRows.write(out, List.of(row), Format.NEWEST);
         log.append(hour * HOUR, out.toBytes());
     }
 
