@@ -176,7 +176,7 @@ public final class CampaignBook extends Page {
     /** What a day's budget and the total budget both leave for grants. Late write-offs count, as the exchange bills them. */
     public long freeNanoUsd(Day day) {
         long ofDay = day.budgetNanoUsd - day.committedNanoUsd() - lateWriteOffsNanoUsd(day);
-        long ofTotal = terms.totalNanoUsd() == Long.MAX_VALUE
+        long ofTotal = terms.totalNanoUsd() == CampaignTerms.UNLIMITED
                 ? ofDay
                 : terms.totalNanoUsd() - lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
         return Math.max(0, Math.min(ofDay, ofTotal));
