@@ -43,6 +43,7 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 @SuppressWarnings("this-escape") // JMH subclasses it, and the auctioneer only stores its buyer
 public class AuctionBenchmark implements Buyer<String> {
     private static final long SEED = 7;
+    private static final long MAX_MATCHING_NANOS = 2_000_000;
     private static final int REQUESTS = 1 << 16;
 
     /** A field request whose number has only higher bits is the first of its session. */
@@ -78,6 +79,7 @@ public class AuctionBenchmark implements Buyer<String> {
     private CampaignIndex<String> index = CampaignIndex.empty();
     private long[] fundedSlots = {};
     private int turn;
+    private long firstLookNanos;
     private final BitSet funded = new BitSet();
 
     @Setup
@@ -138,6 +140,7 @@ public class AuctionBenchmark implements Buyer<String> {
     }
 
     int bid() {
+        firstLookNanos = 0;
         return auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
     }
 
@@ -167,9 +170,21 @@ public class AuctionBenchmark implements Buyer<String> {
         return index.with(List.of(entries.get(turn++ % campaigns)));
     }
 
+    @Benchmark
+    public CampaignIndex<String> repriceOne() {
+        return index.repriced(new int[] {turn++ % campaigns}, new long[] {2_000_000_000}, 1);
+    }
+
     @Override
     public int winWindowSeconds() {
         return 300;
+    }
+
+    /** As in a bidder, but counted from the first look, so that a usual request reads no clock. */
+    @Override
+    public boolean isOutOfTime() {
+        firstLookNanos = firstLookNanos == 0 ? System.nanoTime() : firstLookNanos;
+        return System.nanoTime() - firstLookNanos > MAX_MATCHING_NANOS;
     }
 
     @Override

@@ -1,13 +1,12 @@
 package org.tamberlane.auction;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.IndexedCampaign;
+import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.request.BidRequest;
@@ -27,17 +26,19 @@ import org.tamberlane.auction.rules.Opportunity;
 public final class Auctioneer<T> {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
 
+    private static final int BYTES_PER_WORK = 64;
+
     private final RequestReader reader = new RequestReader();
     private final BidRequest request = reader.request();
     private final Opportunity opportunity = new Opportunity(request);
     private final Fit fit = new Fit();
     private final Bid<T> bid = new Bid<>(opportunity, fit);
-    private final IntArrayList refusedSlots = new IntArrayList();
+
     private final Buyer<T> buyer;
 
-    private final SplittableRandom random;
+    private final Work work;
     private final Candidates<T> candidates;
-    private final FunnelSampler sampler;
+    private final Losers<T> losers;
     private final ResponseWriter<T> writer;
 
     private boolean requestIsValid;
@@ -48,9 +49,10 @@ public final class Auctioneer<T> {
     public Auctioneer(Buyer<T> buyer, long seed) {
         this.buyer = buyer;
 
-        random = new SplittableRandom(seed);
-        candidates = new Candidates<>(random);
-        sampler = new FunnelSampler(random);
+        var random = new SplittableRandom(seed);
+        work = new Work(buyer::isOutOfTime);
+        candidates = new Candidates<>(opportunity, random, work);
+        losers = new Losers<>(opportunity, buyer, random, work);
         writer = new ResponseWriter<>(buyer);
     }
 
@@ -93,12 +95,16 @@ public final class Auctioneer<T> {
             return 0;
         }
         noBidReason = NoBidReason.CURRENCY;
+        long[] fundedSlots = buyer.fundedSlots();
+        work.start();
+        losers.start();
+        long postings = candidates.start(index, fundedSlots);
         int bids = 0;
         for (int i = 0; i < request.imps.size(); i++) {
             opportunity.select(request.imps.get(i));
-            NoBidReason reason = refusalOfImp();
+            NoBidReason reason = work.isOutOfTime() ? NoBidReason.TOO_COSTLY : refusalOfImp();
             if (reason == null) {
-                reason = auction(index, exchange, bids);
+                reason = auction(i, exchange, bids);
             }
             if (reason == null) {
                 bids++;
@@ -106,6 +112,7 @@ public final class Auctioneer<T> {
                 noBidReason = reason;
             }
         }
+        losers.count(index, postings, fundedSlots);
         if (bids > 0) {
             writer.finish(exchange);
         }
@@ -150,49 +157,27 @@ public final class Auctioneer<T> {
     }
 
     /** Bids on the selected imp and returns null, or says why not. */
-    private @Nullable NoBidReason auction(CampaignIndex<T> index, ExchangeSettings exchange, int position) {
-        long[] fundedSlots = buyer.fundedSlots();
-        int winningSlot = -1;
-        refusedSlots.clear();
-        candidates.start(index, opportunity, fundedSlots);
-        for (IndexedCampaign<T> campaign = candidates.next(); campaign != null; campaign = candidates.next()) {
-            if (!campaign.rules.match(opportunity, random, fit)) {
-                continue;
-            }
+    private @Nullable NoBidReason auction(int imp, ExchangeSettings exchange, int position) {
+        NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
+        work.add(opportunity.listed / 4);
+        candidates.startImp();
+        for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
             bid.propose(campaign, position);
             if (buyer.reserve(bid)) {
+                int written = position == 0 ? 0 : writer.output().length();
                 writer.add(bid, opportunity.imp, campaign.texts, fit, exchange);
+                work.add((writer.output().length() - written) / BYTES_PER_WORK);
                 buyer.countMatches(campaign.attachment, MatchOutcome.BID, 1);
-                winningSlot = campaign.slot();
-                break;
+                losers.noteAuction(imp, campaign);
+                return null;
             }
-            refusedSlots.add(campaign.slot());
+            losers.noteRefusal(campaign);
+            reason = NoBidReason.NO_MONEY;
         }
-        int weight = sampler.nextWeight(opportunity.wallMillis);
-        if (weight > 0) {
-            countLosers(fundedSlots, winningSlot, weight);
+        if (work.isOutOfTime()) {
+            return NoBidReason.TOO_COSTLY;
         }
-        if (winningSlot >= 0) {
-            return null;
-        }
-        return refusedSlots.isEmpty() ? NoBidReason.NO_FUNDED_MATCH : NoBidReason.NO_MONEY;
-    }
-
-    private void countLosers(long[] fundedSlots, int winningSlot, int weight) {
-        int refused = refusedSlots.size();
-        Arrays.sort(refusedSlots.elements(), 0, refused);
-        candidates.startSample();
-        for (IndexedCampaign<T> campaign = candidates.nextInSample();
-                campaign != null;
-                campaign = candidates.nextInSample()) {
-            int slot = campaign.slot();
-            if (slot != winningSlot && campaign.rules.match(opportunity, random, fit)) {
-                boolean outbid = winningSlot >= 0
-                        && Candidates.hasSlot(fundedSlots, slot)
-                        && Arrays.binarySearch(refusedSlots.elements(), 0, refused, slot) < 0;
-                buyer.countMatches(campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, (int)
-                        Math.min((long) weight * candidates.sampleWeight(), Integer.MAX_VALUE));
-            }
-        }
+        losers.noteAuction(imp, null);
+        return reason;
     }
 }

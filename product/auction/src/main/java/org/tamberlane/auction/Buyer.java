@@ -19,6 +19,9 @@ public interface Buyer<T> {
     /** How long the money behind this request's bids will be held for their wins. */
     int winWindowSeconds();
 
+    /** Whether this request has had its time, so that its remaining imps get no bid. Asked only during a costly request. */
+    boolean isOutOfTime();
+
     /** Sets {@link Bid#costNanoUsd()} aside. After {@code true} the bid is in the response; after {@code false} it is not. */
     boolean reserve(Bid<T> bid);
 

@@ -20,5 +20,7 @@ public enum NoBidReason {
     /** No campaign in the funded bitmap fits the imp and meets its floor. */
     NO_FUNDED_MATCH,
     /** Campaigns matched, but none could reserve the cost. */
-    NO_MONEY
+    NO_MONEY,
+    /** Matching it took longer than a request may, or than this one had left. */
+    TOO_COSTLY
 }

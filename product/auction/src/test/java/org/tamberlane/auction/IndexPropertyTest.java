@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.ReferenceMatcher.Facts;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 
 /** Through random edits and requests, the index offers the reference's matches: all, each once, and dearest first. */
@@ -51,6 +52,7 @@ class IndexPropertyTest {
         int matchesSeen = 0;
         for (int round = 0; round < 12; round++) {
             edit(market, offers, unfunded, round == 0 ? 600 : 1 + random.nextInt(60));
+            reprice(market, offers, round % 4 == 0 ? 400 : random.nextInt(20));
             matchesSeen += compare(market, offers, unfunded, 60);
         }
         assertThat(matchesSeen).isGreaterThan(3000);
@@ -68,6 +70,7 @@ class IndexPropertyTest {
                 market.index = market.index.tidied();
             } else {
                 edit(market, offers, unfunded, count);
+                reprice(market, offers, count / 8);
             }
             assertThat(market.index.size()).isEqualTo(offers.size());
             assertThat(compare(market, offers, unfunded, 10)).isPositive();
@@ -114,10 +117,15 @@ class IndexPropertyTest {
                     .sorted()
                     .toList();
             market.now = facts.time();
+            market.askedCpmNanoUsd.clear();
             market.asked.clear();
             market.answer(facts.json());
             assertThat(market.asked.stream().sorted().toList()).as(facts.json()).isEqualTo(expected);
             assertThat(market.asked).map(id -> offers.get(id).bidCpm()).isSortedAccordingTo(Comparator.reverseOrder());
+            assertThat(market.askedCpmNanoUsd)
+                    .isEqualTo(market.asked.stream()
+                            .map(id -> offers.get(id).bidCpm().nanoUsd())
+                            .toList());
             matches += expected.size();
         }
         return matches;
@@ -145,6 +153,15 @@ class IndexPropertyTest {
         market.remove(removed);
         offers.remove(removed);
         assertThat(market.index.size()).isEqualTo(offers.size());
+    }
+
+    private void reprice(Market market, Map<String, Offer> offers, int count) {
+        List<String> ids = offers.keySet().stream().sorted().toList();
+        List<Offer> batch = Stream.generate(() -> offers.get(one(ids)).withBidCpm(Money.of(price())))
+                .limit(count)
+                .toList();
+        market.reprice(batch);
+        batch.forEach(offer -> offers.put(offer.id(), offer));
     }
 
     private Offer offer() {

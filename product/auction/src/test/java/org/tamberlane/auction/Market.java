@@ -40,10 +40,12 @@ final class Market implements Buyer<String> {
     final Auctioneer<String> auctioneer = new Auctioneer<>(this, 1);
     final Set<String> refusing = new HashSet<>();
     final List<String> asked = new ArrayList<>();
+    final List<Long> askedCpmNanoUsd = new ArrayList<>();
     final List<Long> reservedNanoUsd = new ArrayList<>();
     final Map<String, Integer> funnel = new TreeMap<>();
     ExchangeSettings exchange = ExchangeSettings.standard("default", false);
     long leastCpmNanoUsd;
+    long looksLeft = Long.MAX_VALUE;
     Instant now = Instant.parse("2027-01-04T12:00:00Z");
     CampaignIndex<String> index = CampaignIndex.empty();
 
@@ -99,6 +101,13 @@ final class Market implements Buyer<String> {
         fresh.index = index;
         fresh.fundedWords = fundedWords;
         return fresh;
+    }
+
+    void reprice(List<Offer> offers) {
+        index = index.repriced(
+                offers.stream().mapToInt(offer -> slots.get(offer.id())).toArray(),
+                offers.stream().mapToLong(offer -> offer.bidCpm().nanoUsd()).toArray(),
+                offers.size());
     }
 
     void remove(String id) {
@@ -161,6 +170,11 @@ final class Market implements Buyer<String> {
     }
 
     @Override
+    public boolean isOutOfTime() {
+        return looksLeft-- <= 0;
+    }
+
+    @Override
     public long[] fundedSlots() {
         return fundedWords;
     }
@@ -168,6 +182,7 @@ final class Market implements Buyer<String> {
     @Override
     public boolean reserve(Bid<String> bid) {
         asked.add(bid.campaign());
+        askedCpmNanoUsd.add(bid.cpmNanoUsd());
         leastCpmNanoUsd = bid.leastCpmNanoUsd();
         return !refusing.contains(bid.campaign()) && reservedNanoUsd.add(bid.costNanoUsd());
     }

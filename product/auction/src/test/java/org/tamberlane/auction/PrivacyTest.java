@@ -11,6 +11,8 @@ import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import java.time.Instant;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -185,6 +187,17 @@ class PrivacyTest {
     void providersAndUnreadableSegments(String targeting, String data, boolean bids) {
         assertThat(Market.withTargeting(targeting).bids(BANNER_IMP, "'user':{'data':[" + data + "]}"))
                 .isEqualTo(bids);
+    }
+
+    @Test
+    void aSegmentKeepsEachOfItsProvidersInALongList() {
+        String segments =
+                IntStream.range(0, 100).mapToObj(i -> "{'id':'" + i + "'}").collect(Collectors.joining(","));
+        String data = "{'id':'q','segment':[%s]},{'id':'p','segment':[{'id':'7'}]}".formatted(segments);
+
+        assertThat(Market.withTargeting("'blocked_segments':[{'provider':'p','id':'7'}]")
+                        .bids(BANNER_IMP, "'user':{'data':[" + data + "]}"))
+                .isFalse();
     }
 
     @Test

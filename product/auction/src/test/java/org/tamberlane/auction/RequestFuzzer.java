@@ -35,6 +35,7 @@ public final class RequestFuzzer {
     static String check(byte[] body) {
         boolean isJson = CursorComparison.check(body);
         MARKET.asked.clear();
+        MARKET.askedCpmNanoUsd.clear();
         MARKET.reservedNanoUsd.clear();
         String answer = MARKET.answer(body);
         require(isJson || answer.startsWith("400"), "a body that is not JSON was accepted");

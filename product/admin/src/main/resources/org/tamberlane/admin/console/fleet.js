@@ -9,6 +9,7 @@ const MOST_NODES_NAMED = 8;
 /** @type {Record<string, string>} */
 const REASONS = {
   no_funded_match: "No funded match",
+  too_costly: "Too costly to match",
   no_permit: "No permit",
   wins_behind: "Ledger behind with wins",
   deadline: "Out of time",

@@ -1,16 +1,17 @@
 package org.tamberlane.auction.index;
 
 import java.util.Arrays;
+import org.tamberlane.auction.key.KeySet;
 
 /**
  * A filter on a second targeting list, such as the segments of a campaign that is filed under properties. The campaign's
- * side is a word of up to four short hashes of that list's keys, and this object is the imp's side: a bitmap in which the
+ * side is a word of up to four short hashes of that list's keys, and this object is the request's side: a bitmap in which the
  * hashes of all its keys are marked.
  */
 final class Fingerprints {
     static final int PER_WORD = 4;
 
-    /** The word that passes every imp. */
+    /** The word that passes every request. */
     static final long ANY = 0;
 
     private static final int BITS = 12;
@@ -28,10 +29,10 @@ final class Fingerprints {
     }
 
     /** Forgets the keys marked before. */
-    void mark(long[] keys, int count) {
+    void mark(KeySet keys, int count) {
         Arrays.fill(marked, 0);
         for (int i = 0; i < count; i++) {
-            int hash = (int) keys[i] & MASK;
+            int hash = (int) keys.get(i) & MASK;
             marked[hash / Long.SIZE] |= 1L << hash;
         }
     }

@@ -1,13 +1,15 @@
 package org.tamberlane.auction.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.ExclusionKeys;
 import org.tamberlane.campaign.Offer;
 
 /**
- * A campaign, prepared once for matching and for writing bids. It is filed under its <em>anchors</em>: the keys of its
+ * A campaign without its price, prepared once for matching and for writing bids. It is filed under its <em>anchors</em>: the keys of its
  * list that is likely to be narrowest, or its pairs of property and segment. Immutable.
  */
 public final class IndexedCampaign<T> {
@@ -22,10 +24,11 @@ public final class IndexedCampaign<T> {
     public final T attachment;
     public final CampaignRules rules;
     public final AdTexts texts;
-    final long rank;
+    public final int slot;
     final long signature;
     final long fingerprints;
     final int anchorCount;
+    final int exclusionCount;
 
     // Where the lists that make its anchors start in its rules.
     private final int anchorList;
@@ -34,40 +37,26 @@ public final class IndexedCampaign<T> {
     IndexedCampaign(int slot, T attachment, Offer offer, Clauses scratch) {
         this.attachment = attachment;
         rules = new CampaignRules(offer, scratch);
-        rank = Rank.of(offer.bidCpm().nanoUsd(), slot);
+        this.slot = slot;
         int narrowest = Audience.DEALS;
-        while (narrowest <= Audience.OPERATING_SYSTEMS && rules.find(narrowest) == NONE) {
+        while (narrowest <= Audience.EXCHANGES && rules.find(narrowest) == NONE) {
             narrowest++;
         }
-        anchorList = narrowest <= Audience.OPERATING_SYSTEMS ? rules.find(narrowest) : NONE;
+        anchorList = narrowest <= Audience.EXCHANGES ? rules.find(narrowest) : NONE;
         int segments = narrowest == Audience.PROPERTIES ? rules.find(Audience.SEGMENTS) : NONE;
         pairedList = (long) length(anchorList) * length(segments) <= MAX_PAIRS ? segments : NONE;
         anchorCount = length(anchorList) * length(pairedList);
         fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
-        signature = Signature.of(offer, rules) | (fingerprints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
+        signature = Signature.of(offer, rules);
+        var exclusions = new LongArrayList();
+        ExclusionKeys.ofCampaign(rules, exclusions);
+        exclusionCount = exclusions.size();
         texts = new AdTexts(offer.id(), offer.creatives());
-    }
-
-    /** The same campaign at another price. It shares all that was prepared. */
-    IndexedCampaign(IndexedCampaign<T> same, long cpmNanoUsd) {
-        attachment = same.attachment;
-        rules = new CampaignRules(same.rules, cpmNanoUsd);
-        texts = same.texts;
-        rank = Rank.of(cpmNanoUsd, same.slot());
-        signature = same.signature;
-        fingerprints = same.fingerprints;
-        anchorCount = same.anchorCount;
-        anchorList = same.anchorList;
-        pairedList = same.pairedList;
     }
 
     /** The key of a segment seen on a property. */
     static long pair(long property, long segment) {
         return property * 31 + segment;
-    }
-
-    public int slot() {
-        return Rank.slot(rank);
     }
 
     /** Writes {@link #anchorCount} keys. */
@@ -89,7 +78,7 @@ public final class IndexedCampaign<T> {
 
     /** Of the narrowest list, from this one on, that is short enough. */
     private long fingerprints(int firstList) {
-        for (int list = firstList; list <= Audience.OPERATING_SYSTEMS; list++) {
+        for (int list = firstList; list <= Audience.EXCHANGES; list++) {
             int start = rules.find(list);
             if (start != NONE && length(start) <= Fingerprints.PER_WORD) {
                 return Fingerprints.of(rules.words, start + 1, length(start));

@@ -1,45 +1,51 @@
 package org.tamberlane.auction.index;
 
-import java.util.List;
-
 /**
- * Says which of a run of campaigns are filed under a key. The campaigns are dearest first, and known here by their
- * place in the run, the <em>ordinal</em>. Immutable.
+ * Says which of a {@link Run}'s campaigns are filed under a key. Immutable.
  *
  * <p>It stores no keys, so now and then it names a campaign wrongly, which the campaign's rules then turn down. A key
  * picks a bucket, whose word in the directory holds a small Bloom filter and the start of the bucket's postings. So
- * most keys without campaigns cost one cache miss, and the others two. Within a bucket, postings are in the order of the
- * run.
- *
- * <p>Most postings are passed over for want of money, so the campaign's slot and a short <em>tag</em> of the key lie in an
- * array of their own. Most of the rest are ruled out by their price or {@link Signature}, which lie in another.
+ * most keys without campaigns cost one cache miss, and the others two. A posting is one word: an ordinal, the campaign's
+ * slot, and a short <em>tag</em> of the key. Within a bucket, postings are in the order of the run.
  */
 final class Postings {
     private static final int POSTINGS_PER_BUCKET = 4;
     private static final int MIN_BUCKETS = 16;
-    private static final int TAG_BITS = Integer.SIZE - Rank.SLOT_BITS;
+    private static final int TAG_BITS = 16;
     private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+    private static final int ORDINAL_SHIFT = TAG_BITS + Rank.SLOT_BITS;
+    private static final int SUMMARY_WORDS = 3;
+    private static final int ORDINALS_PER_STEP = 128;
 
     /** The filter in the high half of each word. A last word holds only the end of the last bucket. */
     private final long[] directory;
 
-    private final int[] slotsAndTags;
+    private final long[] postings;
 
-    /** Two words a posting: the price with the ordinal in place of the slot, and the signature. */
-    private final long[] details;
+    /** For each ordinal, what rules out most campaigns without a look at them: rank, signature and fingerprints. */
+    private final long[] summaries;
+
+    /** The price at every so many ordinals, which is little enough to stay in the cache. */
+    private final long[] priceSteps;
 
     /** A counting sort, which fills each bucket from its end. */
-    Postings(List<? extends IndexedCampaign<?>> run) {
+    Postings(Run<?> run) {
         int count = 0;
-        for (IndexedCampaign<?> campaign : run) {
+        summaries = new long[SUMMARY_WORDS * run.size()];
+        priceSteps = new long[Math.ceilDiv(run.size(), ORDINALS_PER_STEP)];
+        for (int ordinal = run.size() - 1; ordinal >= 0; ordinal--) {
+            IndexedCampaign<?> campaign = run.campaigns[ordinal];
             count = Math.addExact(count, campaign.anchorCount);
+            summaries[SUMMARY_WORDS * ordinal] = run.prices[ordinal] | campaign.slot;
+            summaries[SUMMARY_WORDS * ordinal + 1] = campaign.signature;
+            summaries[SUMMARY_WORDS * ordinal + 2] = campaign.fingerprints;
+            priceSteps[ordinal / ORDINALS_PER_STEP] = run.prices[ordinal];
         }
         directory = new long[Math.max(MIN_BUCKETS, count / POSTINGS_PER_BUCKET) + 1];
-        slotsAndTags = new int[count];
-        details = new long[Math.multiplyExact(2, count)];
+        postings = new long[count];
         long[] keys = new long[count];
         int next = 0;
-        for (IndexedCampaign<?> campaign : run) {
+        for (IndexedCampaign<?> campaign : run.campaigns) {
             campaign.copyAnchors(keys, next);
             next += campaign.anchorCount;
         }
@@ -50,28 +56,23 @@ final class Postings {
             directory[bucket] += (int) directory[bucket - 1];
         }
         for (int ordinal = run.size() - 1; ordinal >= 0; ordinal--) {
-            IndexedCampaign<?> campaign = run.get(ordinal);
+            IndexedCampaign<?> campaign = run.campaigns[ordinal];
             for (int left = campaign.anchorCount; left > 0; left--) {
                 long key = keys[--next];
-                int at = (int) --directory[bucket(key)];
-                slotsAndTags[at] = campaign.slot() << TAG_BITS | tag(key);
-                details[2 * at] = Rank.price(campaign.rank) | ordinal;
-                details[2 * at + 1] = campaign.signature;
+                postings[(int) --directory[bucket(key)]] =
+                        (long) ordinal << ORDINAL_SHIFT | (long) campaign.slot << TAG_BITS | tag(key);
             }
         }
     }
 
     static int tag(long key) {
-        return (int) (key >>> 24) & TAG_MASK;
+        return (int) key & TAG_MASK;
     }
 
-    /** False for most keys without postings. */
-    static boolean mayHave(long key, long directoryWord) {
-        return (filterBits(key) & ~directoryWord) == 0;
-    }
-
-    long directoryWord(long key) {
-        return directory[bucket(key)];
+    /** 0 for most keys without postings, and otherwise 1. It has no branch, so that many probes can wait for memory at once. */
+    int probe(long key) {
+        long missing = filterBits(key) & ~directory[bucket(key)];
+        return (int) (((missing >>> Integer.SIZE) - 1) >>> (Long.SIZE - 1));
     }
 
     /** The first posting of the key's bucket. */
@@ -83,53 +84,39 @@ final class Postings {
         return (int) directory[bucket(key) + 1];
     }
 
-    /** The first posting in a range that has the tag and is of a funded campaign, or {@code to}. */
-    int nextFunded(int from, int to, int tag, long[] fundedSlots) {
-        int at = from;
-        while (at < to && !(Candidates.hasSlot(fundedSlots, slot(at)) && hasTag(at, tag))) {
-            at++;
+    /** Copies the ordinals of a range's postings that have the tag and one of the slots, and returns how many. */
+    int select(int from, int to, int tag, long[] slots, int[] ordinals) {
+        int count = 0;
+        for (int at = from; at < to; at++) {
+            long posting = postings[at];
+            int slot = (int) (posting >>> TAG_BITS) & Rank.MAX_SLOT;
+            long word = slot >>> 6 < slots.length ? slots[slot >>> 6] : 0;
+            ordinals[count] = (int) (posting >>> ORDINAL_SHIFT);
+            // Which campaigns have money is too irregular for a branch.
+            count += (int) (word >>> slot) & ((((int) posting & TAG_MASK) ^ tag) - 1) >>> (Integer.SIZE - 1);
         }
-        return at;
-    }
-
-    /** The first of a campaign's postings that has the key's bucket and tag, or -1. */
-    int find(long key, int ordinal) {
-        int low = start(key);
-        int end = end(key);
-        for (int high = end; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (ordinal(middle) < ordinal) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        for (int at = low; at < end && ordinal(at) == ordinal; at++) {
-            if (hasTag(at, tag(key))) {
-                return at;
-            }
-        }
-        return -1;
-    }
-
-    boolean hasTag(int at, int tag) {
-        return (slotsAndTags[at] & TAG_MASK) == tag;
-    }
-
-    int slot(int at) {
-        return slotsAndTags[at] >>> TAG_BITS;
+        return count;
     }
 
     int ordinal(int at) {
-        return Rank.slot(details[2 * at]);
+        return (int) (postings[at] >>> ORDINAL_SHIFT);
     }
 
-    long price(int at) {
-        return Rank.price(details[2 * at]);
+    long rank(int ordinal) {
+        return summaries[SUMMARY_WORDS * ordinal];
     }
 
-    long signature(int at) {
-        return details[2 * at + 1];
+    long signature(int ordinal) {
+        return summaries[SUMMARY_WORDS * ordinal + 1];
+    }
+
+    long fingerprints(int ordinal) {
+        return summaries[SUMMARY_WORDS * ordinal + 2];
+    }
+
+    /** No campaign from this ordinal on has a higher price. */
+    long priceBound(int ordinal) {
+        return priceSteps[ordinal / ORDINALS_PER_STEP];
     }
 
     /** Keys are hashes already. Their high half picks the bucket, and other bits the tag and the filter's bits. */
@@ -138,6 +125,6 @@ final class Postings {
     }
 
     private static long filterBits(long key) {
-        return (long) (1 << (key >>> 12) | 1 << (key >>> 18)) << Integer.SIZE;
+        return (long) (1 << (key >>> 16) | 1 << (key >>> 22)) << Integer.SIZE;
     }
 }

@@ -12,16 +12,25 @@ final class Rank {
 
     private Rank() {}
 
-    static long of(long cpmNanoUsd, int slot) {
+    static int checkedSlot(int slot) {
         if (slot < 0 || slot > MAX_SLOT) {
             throw new IllegalArgumentException("slot " + slot + " is not between 0 and " + MAX_SLOT);
         }
+        return slot;
+    }
+
+    static long cpmNanoUsd(long rank) {
+        return (rank >>> SLOT_BITS) * NANO_USD_PER_MICRO_USD;
+    }
+
+    /** The rank at this price of slot 0. */
+    static long ofCpm(long cpmNanoUsd) {
         if (cpmNanoUsd < 0
                 || cpmNanoUsd % NANO_USD_PER_MICRO_USD != 0
                 || cpmNanoUsd / NANO_USD_PER_MICRO_USD > MAX_CPM_MICROS) {
             throw new IllegalArgumentException("no valid campaign bids " + Money.format(cpmNanoUsd));
         }
-        return (cpmNanoUsd / NANO_USD_PER_MICRO_USD) << SLOT_BITS | slot;
+        return (cpmNanoUsd / NANO_USD_PER_MICRO_USD) << SLOT_BITS;
     }
 
     /** The lowest rank whose price is at least the floor. */

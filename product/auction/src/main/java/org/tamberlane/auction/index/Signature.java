@@ -7,22 +7,23 @@ import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /**
- * A lossy summary of formats, countries and device types in 64 bits. A campaign whose signature shares no bit with an
- * imp's in one of those three parts can't match it, which rules out most campaigns without a look at their rules.
+ * A lossy summary of formats, countries, device types and the kind of sale in 64 bits. A campaign whose signature shares no bit with an
+ * imp's in one of those four parts can't match it, which rules out most campaigns without a look at their rules.
  */
 final class Signature {
-    /** In none of the parts. Set for a campaign whose {@link Fingerprints} are worth a look too. */
-    static final long HAS_FINGERPRINTS = 1L << 3;
 
     private static final long VIDEO = 1;
     private static final long AUDIO = 1 << 1;
     private static final long NATIVE = 1 << 2;
-    private static final int SIZES_SHIFT = 4;
-    private static final int SIZE_BITS = 19;
+    private static final long OPEN_AUCTION = 1 << 3;
+    private static final long DEAL = 1 << 4;
+    private static final int SIZES_SHIFT = 5;
+    private static final int SIZE_BITS = 18;
     private static final int DEVICES_SHIFT = SIZES_SHIFT + SIZE_BITS;
     private static final int COUNTRIES_SHIFT = 32;
 
@@ -35,11 +36,15 @@ final class Signature {
 
     static boolean overlap(long campaign, long imp) {
         long shared = campaign & imp;
-        return (shared & FORMATS) != 0 && (shared & COUNTRIES) != 0 && (shared & DEVICES) != 0;
+        return (shared & FORMATS) != 0
+                && (shared & COUNTRIES) != 0
+                && (shared & DEVICES) != 0
+                && (shared & (OPEN_AUCTION | DEAL)) != 0;
     }
 
     static long of(Offer offer, CampaignRules rules) {
         long signature = (long) Audience.deviceBits(offer.targeting().deviceTypes()) << DEVICES_SHIFT;
+        signature |= offer.targeting().deals().isEmpty() ? OPEN_AUCTION : DEAL;
         int countries = rules.find(Audience.COUNTRIES);
         if (countries < 0) {
             signature |= COUNTRIES;
@@ -54,9 +59,13 @@ final class Signature {
         return signature;
     }
 
-    static long of(Imp imp, Context context) {
+    static long of(Opportunity opportunity) {
+        Imp imp = opportunity.imp;
+        Context context = opportunity.request.context;
         long signature = (long) Audience.deviceBit(context.deviceType) << DEVICES_SHIFT
                 | countryBit(context.place().country)
+                | (opportunity.hasOpenAuction() ? OPEN_AUCTION : 0)
+                | (opportunity.marketplace.deals.size() > 0 ? DEAL : 0)
                 | (imp.video.offered ? VIDEO : 0)
                 | (imp.audio.offered ? AUDIO : 0)
                 | (imp.nativeSlot.offered ? NATIVE : 0);

@@ -1,19 +1,28 @@
 package org.tamberlane.auction.key;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The request's side of a comparison: a reusable set of keys or numeric codes. The campaign's side is a sorted
- * range of a {@code long[]}. Short sets are scanned, and long ones are sorted when first searched.
+ * range of a {@code long[]}. A short set is scanned. A long one has a hash table too, and takes no key twice.
  */
 public final class KeySet {
     private static final long[] NONE = {};
     private static final int MAX_SCANNED = 32;
     private static final int MAX_KEPT = 1024;
 
+    /** Unknown to senders, who could otherwise choose keys that collide. */
+    private static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
+
     private long[] keys = NONE;
     private int size;
-    private boolean sorted;
+
+    /** Open addressing, at most half full. Its first {@link #tableSize} words are in use while the set is long. */
+    private long[] table = NONE;
+
+    private int tableSize;
 
     /** The key of a numeric code, such as a creative attribute. */
     public static long code(int code) {
@@ -35,23 +44,24 @@ public final class KeySet {
     public void clear() {
         if (keys.length > MAX_KEPT) {
             keys = NONE;
+            table = NONE;
         }
         size = 0;
+        tableSize = 0;
     }
 
     /** Ignores {@link Kind#NO_KEY}. */
     public void add(long key) {
-        if (key == Kind.NO_KEY) {
+        if (key == Kind.NO_KEY || (size >= MAX_SCANNED && !enter(key))) {
             return;
         }
         if (size == keys.length) {
             keys = Arrays.copyOf(keys, Math.max(4, 2 * size));
         }
         keys[size++] = key;
-        sorted = false;
     }
 
-    /** The number of keys added, repeats included. */
+    /** The number of keys, which counts repeats only among the first few. */
     public int size() {
         return size;
     }
@@ -66,8 +76,7 @@ public final class KeySet {
 
     public boolean contains(long key) {
         if (size > MAX_SCANNED) {
-            sort();
-            return Arrays.binarySearch(keys, 0, size, key) >= 0;
+            return table[place(key)] != Kind.NO_KEY;
         }
         for (int i = 0; i < size; i++) {
             if (keys[i] == key) {
@@ -112,18 +121,31 @@ public final class KeySet {
         return true;
     }
 
-    /** Bounds the work of a caller that does something for each key. */
-    public void removeRepeatsIfLong() {
-        if (size > MAX_SCANNED) {
-            size = sortDistinct(keys, 0, size);
-            sorted = true;
+    /** False if the table has it already. */
+    private boolean enter(long key) {
+        if (2 * size >= tableSize) {
+            tableSize = 8 * Integer.highestOneBit(size);
+            if (table.length < tableSize) {
+                table = new long[tableSize];
+            } else {
+                Arrays.fill(table, 0, tableSize, Kind.NO_KEY);
+            }
+            for (int i = 0; i < size; i++) {
+                table[place(keys[i])] = keys[i];
+            }
         }
+        int at = place(key);
+        boolean absent = table[at] == Kind.NO_KEY;
+        table[at] = key;
+        return absent;
     }
 
-    private void sort() {
-        if (!sorted) {
-            Arrays.sort(keys, 0, size);
-            sorted = true;
+    /** Where the key is in the table, or else would go. */
+    private int place(long key) {
+        int at = (int) (HashCommon.mix(key * SCATTER) >>> Integer.SIZE) & (tableSize - 1);
+        while (table[at] != key && table[at] != Kind.NO_KEY) {
+            at = (at + 1) & (tableSize - 1);
         }
+        return at;
     }
 }

@@ -34,7 +34,7 @@ public final class BidRequest {
     public boolean understood;
 
     /** Some exchanges put {@code pmp} here, for all imps. */
-    private final Marketplace sharedMarketplace = new Marketplace();
+    public final Marketplace sharedMarketplace = new Marketplace();
 
     void read(JsonValues in, JsonValues embedded) {
         clear();

@@ -2,8 +2,8 @@ package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.Sites;
@@ -41,6 +41,8 @@ public final class Context {
     private final PrivacyPolicy policy = new PrivacyPolicy(privacy);
     private final Place devicePlace = new Place();
     private final Place homePlace = new Place();
+    private boolean onlyIabCategories;
+    private int categoryCount;
     private long siteDomain;
     private long appBundle;
     private PrivacyTerms terms = PrivacyTerms.DEFAULT;
@@ -52,6 +54,10 @@ public final class Context {
         boolean useHome =
                 devicePlace.country == Kind.NO_KEY && (homePlace.country != Kind.NO_KEY || devicePlace.isUnknown());
         return useHome ? homePlace : devicePlace;
+    }
+
+    public boolean hasOnlyIabCategories() {
+        return onlyIabCategories;
     }
 
     /** Drops the segments if they may not be used. */
@@ -84,6 +90,7 @@ public final class Context {
         blockableProperties.clear();
         hidesSite = false;
         categories.clear();
+        categoryCount = 0;
         segments.clear();
         operatingSystem = Kind.NO_KEY;
         deviceType = 0;
@@ -105,9 +112,8 @@ public final class Context {
     }
 
     void finish() {
-        if (Math.max(segments.ids.size(), categories.size()) > Limits.TARGETED_VALUES) {
-            throw new MalformedRequest("more than " + Limits.TARGETED_VALUES + " segments or content categories");
-        }
+
+        onlyIabCategories = IabCodes.areAll(categories);
         properties.add(siteDomain);
         properties.add(appBundle);
         place().finish();
@@ -147,7 +153,10 @@ public final class Context {
 
     private void readCategories(JsonValues in) {
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            int before = categories.size();
             Kind.CATEGORY.addWithParents(in.text(), categories);
+            categoryCount += Math.max(1, categories.size() - before);
+            Limits.checkTargetedValues(categoryCount);
         }
     }
 

@@ -43,6 +43,10 @@ public final class Floor {
         return floor;
     }
 
+    int rangeCount() {
+        return ranges.size();
+    }
+
     void clear() {
         inDollars = true;
         flatCpmNanoUsd = UNSTATED;

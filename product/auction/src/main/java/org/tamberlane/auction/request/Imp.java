@@ -22,7 +22,7 @@ public final class Imp implements Pool.Item {
     /** False if one of its restrictions can't be evaluated. */
     public boolean understood;
 
-    final Marketplace marketplace = new Marketplace();
+    public final Marketplace marketplace = new Marketplace();
     private final Quantity quantity = new Quantity();
     private int expirySeconds;
     private long displayWallMillis;
@@ -49,6 +49,14 @@ public final class Imp implements Pool.Item {
     /** How long after now the exchange expects to bill, by {@code exp} or by the time of display. */
     public int billingDelaySeconds(long wallMillis) {
         return Math.clamp(Math.ceilDiv(displayWallMillis - wallMillis, 1000), expirySeconds, Integer.MAX_VALUE);
+    }
+
+    /** How many formats, native assets and duration floors it has. */
+    public int listedObjects() {
+        return (banner.offered ? banner.formats.size() : 0)
+                + (nativeSlot.offered ? nativeSlot.assets.size() : 0)
+                + (video.offered ? video.floor.rangeCount() : 0)
+                + (audio.offered ? audio.floor.rangeCount() : 0);
     }
 
     /** The last moment at which the ad may be shown, as far as the imp says. */

@@ -1,5 +1,7 @@
 package org.tamberlane.auction.request;
 
+import org.tamberlane.auction.json.MalformedRequest;
+
 /** A request past any of these is refused as malformed. Nesting has its limit in the JSON syntax. */
 public final class Limits {
     public static final int BODY_BYTES = 1 << 20;
@@ -11,11 +13,17 @@ public final class Limits {
     /** Of any other list of objects in an imp: formats, deals, duration floors, native assets. */
     public static final int OBJECTS_PER_LIST = 1000;
 
-    /** Of user segments, and of content categories with their parents. Each costs a look-up for every imp. */
+    /** Of user segments, and of content categories with their parents.  */
     public static final int TARGETED_VALUES = 5000;
 
     /** Of the entries in a request's lists that need parsing, which is far slower than hashing. */
     static final int UNTIDY_LIST_BYTES = 16_384;
 
     private Limits() {}
+
+    static void checkTargetedValues(int count) {
+        if (count > TARGETED_VALUES) {
+            throw new MalformedRequest("more than " + TARGETED_VALUES + " segments or content categories");
+        }
+    }
 }

@@ -12,6 +12,8 @@ public final class Segments {
     /** The provider of segments whose {@code data} object has neither id nor name. */
     public static final long UNNAMED_PROVIDER = 1;
 
+    private static final int GROUP_HEADER_WORDS = 3;
+
     public final KeySet ids = new KeySet();
 
     /** False if part of {@code user.data} made no sense, so that the user may be in more segments than these. */
@@ -21,6 +23,7 @@ public final class Segments {
     private final LongArrayList groups = new LongArrayList();
 
     private final KeySet withProviders = new KeySet();
+    private int count;
 
     /** The key of one provider's segment. */
     public static long key(long provider, long id) {
@@ -47,6 +50,7 @@ public final class Segments {
 
     void clear() {
         ids.clear();
+        count = 0;
         groups.clear();
         withProviders.clear();
         complete = true;
@@ -63,7 +67,8 @@ public final class Segments {
     private void readProvider(JsonValues in) {
         long providerId = Kind.NO_KEY;
         long name = Kind.NO_KEY;
-        int first = ids.size();
+        int header = groups.size();
+        groups.size(header + GROUP_HEADER_WORDS);
         for (Field field = in.firstField(); field != null; field = in.nextField()) {
             switch (field) {
                 case ID -> providerId = Kind.PROVIDER.key(in.text());
@@ -76,23 +81,26 @@ public final class Segments {
                 default -> in.skip();
             }
         }
-        if (ids.size() > first && ids.size() <= Limits.TARGETED_VALUES) {
-            groups.add(providerId);
-            groups.add(name);
-            groups.add(ids.size() - first);
-            for (int i = first; i < ids.size(); i++) {
-                groups.add(ids.get(i));
-            }
-        }
+        groups.set(header, providerId);
+        groups.set(header + 1, name);
+        groups.set(header + 2, groups.size() - header - GROUP_HEADER_WORDS);
     }
 
     private void readSegment(JsonValues in) {
         for (Field field = in.firstField(); field != null; field = in.nextField()) {
             if (field == Field.ID) {
-                ids.add(Kind.SEGMENT.key(in.text()));
+                add(Kind.SEGMENT.key(in.text()));
             } else {
                 in.skip();
             }
+        }
+    }
+
+    private void add(long id) {
+        if (id != Kind.NO_KEY) {
+            Limits.checkTargetedValues(++count);
+            ids.add(id);
+            groups.add(id);
         }
     }
 }

@@ -27,22 +27,22 @@ final class Ad {
     private static final int NATIVE = 3;
 
     private static final int OF_FORMAT = 0;
-    private static final int INSECURE = 1;
+    static final int INSECURE = 1;
     private static final int ATTRIBUTES = 2;
     private static final int APIS = 3;
-    private static final int APP = 4;
+    static final int APP = 4;
 
     /** The advertiser's domain and its parents. */
-    private static final int DOMAINS = 5;
+    static final int DOMAINS = 5;
 
     /** Two words for each category: its key, and its parent's or its own again. The operand is the taxonomy. */
-    private static final int CATEGORIES = 6;
+    static final int CATEGORIES = 6;
 
     /** One key, or none if the language is unstated. */
-    private static final int LANGUAGE = 7;
+    static final int LANGUAGE = 7;
 
     /** Its categories can't be held against any {@code bcat}. */
-    private static final int UNCLEAR_CATEGORY = 8;
+    static final int UNCLEAR_CATEGORY = 8;
 
     private Ad() {}
 

@@ -1,13 +1,9 @@
 package org.tamberlane.auction.rules;
 
-import java.time.Instant;
 import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.Countries;
-import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.campaign.Offer;
@@ -30,20 +26,19 @@ public final class Audience {
     public static final int CATEGORIES = 5;
     public static final int COUNTRIES = 6;
     public static final int OPERATING_SYSTEMS = 7;
+    public static final int EXCHANGES = 8;
 
-    private static final int EXCHANGES = 8;
     private static final int DEVICES = 9;
-    private static final int FLIGHT = 10;
-    private static final int HOURS = 11;
-    private static final int BLOCKED_COUNTRIES = 12;
-    private static final int BLOCKED_CATEGORIES = 13;
-    private static final int BLOCKED_SEGMENTS = 14;
-    private static final int BLOCKED_PROPERTIES = 15;
+    static final int SCHEDULE = 10;
+    static final int BLOCKED_COUNTRIES = 12;
+    static final int BLOCKED_CATEGORIES = 13;
+    static final int BLOCKED_SEGMENTS = 14;
+    static final int BLOCKED_PROPERTIES = 15;
     private static final int PROVIDERS_SEGMENTS = 16;
-    private static final int BLOCKED_PROVIDERS_SEGMENTS = 17;
+    static final int BLOCKED_PROVIDERS_SEGMENTS = 17;
 
     /** It blocks a code of another taxonomy, under which any of a site's categories could lie. */
-    private static final int NO_CATEGORY = 18;
+    static final int NO_CATEGORY = 18;
 
     private Audience() {}
 
@@ -55,8 +50,7 @@ public final class Audience {
         if (!targeting.deviceTypes().isEmpty()) {
             out.open(DEVICES, deviceBits(targeting.deviceTypes()));
         }
-        writeFlight(offer.startTime(), offer.endTime(), out);
-        writeHours(targeting.hoursOfWeek(), out);
+        Schedule.write(SCHEDULE, offer, out);
         out.keys(EXCHANGES, Kind.EXCHANGE, targeting.exchanges());
         out.keys(OPERATING_SYSTEMS, Kind.OPERATING_SYSTEM, targeting.operatingSystems());
         out.keys(CATEGORIES, Kind.CATEGORY, targeting.categories(), Entries::categories);
@@ -79,8 +73,8 @@ public final class Audience {
         out.keys(BLOCKED_PROPERTIES, Kind.PROPERTY, targeting.blockedProperties(), PropertyNames::blocked);
     }
 
-    /** Whether the clauses before {@code end} all hold. The zone is needed only if they name hours. */
-    static boolean includes(long[] words, int end, @Nullable ZoneRules zone, Opportunity opportunity) {
+    /** Whether the clauses before {@code end} all hold. */
+    static boolean includes(long[] words, int end, ZoneRules zone, Opportunity opportunity) {
         Context context = opportunity.request.context;
         for (int clause = 0, to; clause < end; clause = to) {
             int from = clause + 1;
@@ -95,22 +89,14 @@ public final class Audience {
                 case CATEGORIES -> context.categories.containsAny(words, from, to);
                 case COUNTRIES -> has(words, from, to, context.place().country);
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
-                case EXCHANGES -> has(words, from, to, opportunity.exchange());
+                case EXCHANGES -> has(words, from, to, opportunity.exchange);
                 case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
-                case FLIGHT ->
-                    opportunity.wallMillis >= words[from] && opportunity.latestShowingMillis < words[from + 1];
-                case HOURS ->
-                    hasHour(words, from, opportunity.hourOfWeek(Objects.requireNonNull(zone)))
-                            && (opportunity.latestShowingMillis == opportunity.wallMillis
-                                    || hasHour(
-                                            words,
-                                            from,
-                                            Opportunity.hourOfWeek(zone, opportunity.latestShowingMillis)));
+                case SCHEDULE -> Schedule.allows(words, from, zone, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
                 case NO_CATEGORY -> context.categories.isEmpty();
                 case BLOCKED_CATEGORIES ->
-                    IabCodes.areAll(context.categories) && !context.categories.containsAny(words, from, to);
+                    context.hasOnlyIabCategories() && !context.categories.containsAny(words, from, to);
                 case BLOCKED_SEGMENTS ->
                     context.showsAllSegments() && !context.segments.ids.containsAny(words, from, to);
                 case BLOCKED_PROVIDERS_SEGMENTS ->
@@ -142,36 +128,7 @@ public final class Audience {
         return bits;
     }
 
-    private static boolean hasHour(long[] words, int week, int hour) {
-        return (words[week + hour / Long.SIZE] >>> hour & 1) != 0;
-    }
-
     private static boolean has(long[] words, int from, int to, long key) {
         return Arrays.binarySearch(words, from, to, key) >= 0;
-    }
-
-    private static void writeFlight(@Nullable Instant start, @Nullable Instant end, Clauses out) {
-        if (start != null || end != null) {
-            int clause = out.open(FLIGHT, 0);
-            out.add(start == null ? Long.MIN_VALUE : start.toEpochMilli());
-            out.add(end == null ? Long.MAX_VALUE : end.toEpochMilli());
-            out.close(clause);
-        }
-    }
-
-    /** As a bitmap over the week. */
-    private static void writeHours(List<Integer> hours, Clauses out) {
-        if (hours.isEmpty()) {
-            return;
-        }
-        int clause = out.open(HOURS, 0);
-        for (int word = 0; word * Long.SIZE < Opportunity.HOURS_PER_WEEK; word++) {
-            long bits = 0;
-            for (int hour : hours) {
-                bits |= hour / Long.SIZE == word ? 1L << hour : 0;
-            }
-            out.add(bits);
-        }
-        out.close(clause);
     }
 }

@@ -10,19 +10,18 @@ import org.tamberlane.auction.request.Floor;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
-/** Everything that decides whether one campaign may bid on an imp, money aside. Immutable. */
+/** Everything that decides whether one campaign may bid on an imp at a given price, money aside. Immutable. */
 public final class CampaignRules {
     /** The {@link Clauses} of its {@link Audience}, and then an {@link Ad} for each creative. Not to be changed. */
     public final long[] words;
 
-    private final int firstAd;
-    private final long cpmNanoUsd;
+    /** That of its hours. */
+    public final ZoneRules zone;
+
+    final int firstAd;
 
     /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
     private final boolean namesDeals;
-
-    /** Null unless it names hours. */
-    private final @Nullable ZoneRules zone;
 
     /** By creative, if any is native. */
     private final @Nullable NativeAssets @Nullable [] nativeAssets;
@@ -36,20 +35,10 @@ public final class CampaignRules {
             Ad.write(creatives.get(i), scratch);
         }
         words = scratch.toArray();
-        cpmNanoUsd = offer.bidCpm().nanoUsd();
-        namesDeals = !offer.targeting().deals().isEmpty();
-        zone = offer.targeting().hoursOfWeek().isEmpty() ? null : offer.zoneRules();
-        nativeAssets = nativeAssets(creatives);
-    }
 
-    /** The same rules at another price. */
-    public CampaignRules(CampaignRules same, long cpmNanoUsd) {
-        this.words = same.words;
-        this.firstAd = same.firstAd;
-        this.cpmNanoUsd = cpmNanoUsd;
-        this.namesDeals = same.namesDeals;
-        this.zone = same.zone;
-        this.nativeAssets = same.nativeAssets;
+        namesDeals = !offer.targeting().deals().isEmpty();
+        zone = offer.targeting().hoursOfWeek().isEmpty() ? Schedule.ANY_ZONE : offer.zoneRules();
+        nativeAssets = nativeAssets(creatives);
     }
 
     /** Where one of the {@link Audience}'s lists starts in the words, or -1 if the campaign has none such. */
@@ -57,8 +46,22 @@ public final class CampaignRules {
         return Clauses.find(list, words, 0, firstAd);
     }
 
+    /** Where its {@link Schedule} starts in the words, or -1 if it may always bid. */
+    public int scheduleStart() {
+        int clause = find(Audience.SCHEDULE);
+        return clause < 0 ? -1 : clause + 1;
+    }
+
+    /** Roughly the most that {@link #match} can cost, in tens of nanoseconds. */
+    public long cost(Opportunity opportunity) {
+        return 4
+                + (Math.min(firstAd, opportunity.request.context.segments.ids.size())
+                                + (1L + opportunity.listed) * (words.length - firstAd))
+                        / 64;
+    }
+
     /** Whether the campaign may bid, and if so how. Each creative that fits has the same chance. */
-    public boolean match(Opportunity opportunity, SplittableRandom random, Fit fit) {
+    public boolean match(Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
         if (!Audience.includes(words, firstAd, zone, opportunity)) {
             return false;
         }
@@ -67,23 +70,23 @@ public final class CampaignRules {
         int chosenIndex = 0;
         int index = 0;
         for (int ad = firstAd; ad < words.length; ad = Clauses.end(words, ad), index++) {
-            if (fits(ad, index, opportunity, fit) && (++fitting == 1 || random.nextInt(fitting) == 0)) {
+            if (fits(ad, index, opportunity, cpmNanoUsd, fit) && (++fitting == 1 || random.nextInt(fitting) == 0)) {
                 chosenAd = ad;
                 chosenIndex = index;
             }
         }
         fit.creativeIndex = chosenIndex;
         // The fit describes the creative tried last.
-        return fitting > 0 && (chosenIndex == index - 1 || fits(chosenAd, chosenIndex, opportunity, fit));
+        return fitting > 0 && (chosenIndex == index - 1 || fits(chosenAd, chosenIndex, opportunity, cpmNanoUsd, fit));
     }
 
-    private boolean fits(int ad, int index, Opportunity opportunity, Fit fit) {
+    private boolean fits(int ad, int index, Opportunity opportunity, long cpmNanoUsd, Fit fit) {
+        fit.cpmNanoUsd = cpmNanoUsd;
         return Ad.fits(words, ad, nativeAssets == null ? null : nativeAssets[index], opportunity, fit)
                 && meetsTerms(ad, opportunity, fit);
     }
 
     private boolean meetsTerms(int ad, Opportunity opportunity, Fit fit) {
-        fit.cpmNanoUsd = cpmNanoUsd;
         fit.deal = null;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
         if (!namesDeals) {
@@ -120,9 +123,9 @@ public final class CampaignRules {
         return true;
     }
 
-    private boolean meets(long floorCpmNanoUsd, Fit fit) {
+    private static boolean meets(long floorCpmNanoUsd, Fit fit) {
         fit.floorCpmNanoUsd = floorCpmNanoUsd;
-        return cpmNanoUsd >= floorCpmNanoUsd;
+        return fit.cpmNanoUsd >= floorCpmNanoUsd;
     }
 
     private static @Nullable NativeAssets @Nullable [] nativeAssets(List<Creative> creatives) {

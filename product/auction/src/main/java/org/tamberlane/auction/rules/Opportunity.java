@@ -1,6 +1,5 @@
 package org.tamberlane.auction.rules;
 
-import java.time.Instant;
 import java.time.zone.ZoneRules;
 import java.util.IdentityHashMap;
 import org.tamberlane.auction.ExchangeSettings;
@@ -12,20 +11,20 @@ import org.tamberlane.auction.request.Marketplace;
 
 /** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
 public final class Opportunity {
-    static final int HOURS_PER_WEEK = 168;
-
-    private static final long SECONDS_PER_HOUR = 3600;
-    private static final int EPOCH_HOUR_OF_WEEK = 72; // 1970 began on a Thursday
 
     public final BidRequest request;
     public Imp imp = new Imp();
     public Marketplace marketplace = new Marketplace();
+    public long exchange;
     public long seat;
     public long wallMillis;
     public long latestShowingMillis;
 
+    /** How many deals, formats and the like each creative may be compared with. */
+    public int listed;
+
     private final Text setting = new Text();
-    private String exchangeName = "";
+
     private final IdentityHashMap<ZoneRules, Integer> hourOfWeekByZone = new IdentityHashMap<>();
     private long hoursKnownForMinute;
 
@@ -34,16 +33,17 @@ public final class Opportunity {
     }
 
     /** Starts on the request last read. */
-    public void open(ExchangeSettings exchange, long nowMillis) {
-        exchangeName = exchange.name();
-        String seatName = exchange.seat();
+    public void open(ExchangeSettings settings, long nowMillis) {
+        exchange = Kind.EXCHANGE.key(setting.copy(settings.name()));
+        String seatName = settings.seat();
         seat = seatName == null ? Kind.NO_KEY : Kind.SEAT.key(setting.copy(seatName));
         wallMillis = nowMillis;
-        request.context.applyPrivacy(exchange.privacy());
+        request.context.applyPrivacy(settings.privacy());
     }
 
     public void select(Imp next) {
         imp = next;
+        listed = marketplace.deals.size() + next.listedObjects();
         latestShowingMillis = next.latestShowingMillis(wallMillis);
         marketplace = request.marketplace(next);
     }
@@ -70,10 +70,6 @@ public final class Opportunity {
         return onlyImpFloor ? Math.max(0, imp.floor.flatCpmNanoUsd) : 0;
     }
 
-    long exchange() {
-        return Kind.EXCHANGE.key(setting.copy(exchangeName));
-    }
-
     /** From 0, for the first hour of Monday. */
     int hourOfWeek(ZoneRules zone) {
         long minute = Math.floorDiv(wallMillis, 60_000);
@@ -83,15 +79,9 @@ public final class Opportunity {
         }
         int hour = hourOfWeekByZone.getOrDefault(zone, -1);
         if (hour < 0) {
-            hour = hourOfWeek(zone, wallMillis);
+            hour = Schedule.hourOfWeek(zone, wallMillis);
             hourOfWeekByZone.put(zone, hour);
         }
         return hour;
-    }
-
-    static int hourOfWeek(ZoneRules zone, long epochMillis) {
-        Instant time = Instant.ofEpochMilli(epochMillis);
-        long localSeconds = time.getEpochSecond() + zone.getOffset(time).getTotalSeconds();
-        return Math.floorMod(Math.floorDiv(localSeconds, SECONDS_PER_HOUR) + EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK);
     }
 }

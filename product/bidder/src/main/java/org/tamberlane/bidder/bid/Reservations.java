@@ -34,6 +34,9 @@ final class Reservations implements Buyer<Listed> {
             boolean test,
             @Nullable Held earlier) {}
 
+    /** The most that one request's auctions may hold up the others on its thread. */
+    private static final long MAX_MATCHING_NANOS = 2_000_000;
+
     private final BidderParts parts;
     private final FundedSlots funded;
     private final MissAllowance misses = new MissAllowance(System.nanoTime());
@@ -119,6 +122,11 @@ final class Reservations implements Buyer<Listed> {
     @Override
     public int winWindowSeconds() {
         return (int) (winWindowMillis / 1_000);
+    }
+
+    @Override
+    public boolean isOutOfTime() {
+        return System.nanoTime() - nowNanos > Math.min(MAX_MATCHING_NANOS, sendByNanos - nowNanos);
     }
 
     @Override

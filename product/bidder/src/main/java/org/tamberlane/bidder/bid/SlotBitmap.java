@@ -1,7 +1,7 @@
 package org.tamberlane.bidder.bid;
 
 import java.util.Arrays;
-import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.index.Slots;
 
 /** A bit for each of the index's slots. Writers must share a lock, and readers need none. */
 final class SlotBitmap {
@@ -12,7 +12,7 @@ final class SlotBitmap {
     }
 
     boolean has(int slot) {
-        return Candidates.hasSlot(words, slot);
+        return Slots.has(words, slot);
     }
 
     void add(int slot) {

@@ -1,0 +1,101 @@
+package org.tamberlane.auction;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.index.IndexedCampaign;
+import org.tamberlane.auction.index.Slots;
+import org.tamberlane.auction.index.Work;
+import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.rules.Opportunity;
+
+/**
+ * Counts for the funnel the campaigns that matched an imp and did not bid. It does so for a sample of the imps, after
+ * the request's auctions, and where many campaigns could match, for a sample of those. Reused by one thread.
+ */
+final class Losers<T> {
+    /** About the most campaigns that are tried for an imp. */
+    private static final int SAMPLED_POSTINGS = 256;
+
+    private static final int NO_WINNER = -1;
+
+    private final Opportunity opportunity;
+    private final Buyer<T> buyer;
+    private final SplittableRandom random;
+    private final FunnelSampler sampler;
+    private final Candidates<T> candidates;
+    private final Fit fit = new Fit();
+
+    /** Three numbers for each imp that was picked: its place in the request, its weight and its winner's slot. */
+    private final IntArrayList picks = new IntArrayList();
+
+    private final IntArrayList refusedSlots = new IntArrayList();
+    private long[] sampledSlots = {};
+
+    Losers(Opportunity opportunity, Buyer<T> buyer, SplittableRandom random, Work work) {
+        this.opportunity = opportunity;
+        this.buyer = buyer;
+        this.random = random;
+        sampler = new FunnelSampler(random);
+        candidates = new Candidates<>(opportunity, random, work);
+    }
+
+    void start() {
+        picks.clear();
+        refusedSlots.clear();
+    }
+
+    void noteRefusal(IndexedCampaign<T> campaign) {
+        refusedSlots.add(campaign.slot);
+    }
+
+    void noteAuction(int imp, @Nullable IndexedCampaign<T> winner) {
+        int weight = sampler.nextWeight(opportunity.wallMillis);
+        if (weight > 0) {
+            picks.add(imp);
+            picks.add(weight);
+            picks.add(winner == null ? NO_WINNER : winner.slot);
+        }
+    }
+
+    /** {@code postings} is how many the request's keys have. */
+    void count(CampaignIndex<T> index, long postings, long[] fundedSlots) {
+        if (picks.isEmpty() || postings == 0) {
+            return;
+        }
+        int stride = (int) Math.min(Math.ceilDiv(postings, SAMPLED_POSTINGS), index.slotLimit());
+        sampleSlots(index.slotLimit(), stride);
+        candidates.start(index, sampledSlots);
+        int refused = refusedSlots.size();
+        Arrays.sort(refusedSlots.elements(), 0, refused);
+        for (int pick = 0; pick < picks.size(); pick += 3) {
+            opportunity.select(opportunity.request.imps.get(picks.getInt(pick)));
+            int weight = (int) Math.min((long) picks.getInt(pick + 1) * stride, Integer.MAX_VALUE);
+            int winner = picks.getInt(pick + 2);
+            candidates.startImp();
+            for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
+                if (campaign.slot != winner) {
+                    boolean outbid = winner != NO_WINNER
+                            && Slots.has(fundedSlots, campaign.slot)
+                            && Arrays.binarySearch(refusedSlots.elements(), 0, refused, campaign.slot) < 0;
+                    buyer.countMatches(
+                            campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
+                }
+            }
+        }
+    }
+
+    /** Takes one slot in every {@code stride}, from a random one on. */
+    private void sampleSlots(int limit, int stride) {
+        if (sampledSlots.length != Math.ceilDiv(limit, Long.SIZE)) {
+            sampledSlots = new long[Math.ceilDiv(limit, Long.SIZE)];
+        }
+        Arrays.fill(sampledSlots, stride == 1 ? -1 : 0);
+        for (int slot = random.nextInt(stride); stride > 1 && slot < limit; slot += stride) {
+            sampledSlots[slot >>> 6] |= 1L << slot;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.tamberlane.auction.index;
+
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.Context;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.Marketplace;
+import org.tamberlane.auction.request.Place;
+import org.tamberlane.auction.rules.Opportunity;
+
+/** The keys to look up for all of a request's imps. Reused by one thread. */
+final class RequestKeys {
+    private final KeySet keys = new KeySet();
+    private final Fingerprints fingerprints = new Fingerprints();
+
+    /** Where every imp is in a private auction only the deals, which come first, are looked up. */
+    private int countToLookUp;
+
+    /** Pairs come last, and no fingerprint is of one. */
+    private int countBeforePairs;
+
+    private boolean fingerprintsMarked;
+
+    void read(Opportunity opportunity) {
+        BidRequest request = opportunity.request;
+        Context context = request.context;
+        Place place = context.place();
+        fingerprintsMarked = false;
+        keys.clear();
+        boolean anyOpen = false;
+        for (int i = 0; i < request.imps.size(); i++) {
+            Imp imp = request.imps.get(i);
+            anyOpen |= !request.marketplace(imp).dealsOnly;
+            addDeals(imp.marketplace);
+        }
+        addDeals(request.sharedMarketplace);
+        int dealCount = keys.size();
+        add(context.properties);
+        add(context.segments.ids);
+        keys.add(place.city);
+        add(place.regions);
+        add(context.categories);
+        keys.add(place.country);
+        keys.add(context.operatingSystem);
+        keys.add(opportunity.exchange);
+        keys.add(IndexedCampaign.EVERYTHING);
+        countBeforePairs = keys.size();
+        for (int p = 0; p < context.properties.size(); p++) {
+            for (int s = 0; s < context.segments.ids.size(); s++) {
+                keys.add(IndexedCampaign.pair(context.properties.get(p), context.segments.ids.get(s)));
+            }
+        }
+        countToLookUp = anyOpen ? keys.size() : dealCount;
+    }
+
+    int count() {
+        return countToLookUp;
+    }
+
+    long get(int index) {
+        return keys.get(index);
+    }
+
+    /** Whether a campaign's {@link Fingerprints} let it match. */
+    boolean pass(long word) {
+        if (word == Fingerprints.ANY) {
+            return true;
+        }
+        if (!fingerprintsMarked) {
+            fingerprints.mark(keys, countBeforePairs);
+            fingerprintsMarked = true;
+        }
+        return fingerprints.anyMarked(word);
+    }
+
+    private void addDeals(Marketplace marketplace) {
+        for (int i = 0; i < marketplace.deals.size(); i++) {
+            keys.add(marketplace.deals.get(i).key);
+        }
+    }
+
+    private void add(KeySet set) {
+        for (int i = 0; i < set.size(); i++) {
+            keys.add(set.get(i));
+        }
+    }
+}

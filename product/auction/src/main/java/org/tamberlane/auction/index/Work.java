@@ -1,0 +1,44 @@
+package org.tamberlane.auction.index;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Counts what a request's auctions cost, so that only a costly request has to look at the clock. A unit is some tens of
+ * nanoseconds, and a usual request takes a few dozen. Reused by one thread.
+ */
+public final class Work {
+    private static final int SCANS_PER_UNIT = 16;
+    private static final long BEFORE_FIRST_LOOK = 8192L * SCANS_PER_UNIT;
+    private static final long BETWEEN_LOOKS = 1024L * SCANS_PER_UNIT;
+
+    private final BooleanSupplier timeIsUp;
+    private long untilLook;
+    private boolean stopped;
+
+    public Work(BooleanSupplier timeIsUp) {
+        this.timeIsUp = timeIsUp;
+    }
+
+    public void start() {
+        untilLook = BEFORE_FIRST_LOOK;
+        stopped = false;
+    }
+
+    public void add(long units) {
+        untilLook -= units * SCANS_PER_UNIT;
+    }
+
+    /** For entries of an array that were only passed over. */
+    void addScanned(int entries) {
+        untilLook -= entries;
+    }
+
+    /** Once true, it stays so for the request. */
+    public boolean isOutOfTime() {
+        if (untilLook < 0 && !stopped) {
+            stopped = timeIsUp.getAsBoolean();
+            untilLook = BETWEEN_LOOKS;
+        }
+        return stopped;
+    }
+}
