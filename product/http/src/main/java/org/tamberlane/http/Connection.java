@@ -41,13 +41,11 @@ final class Connection implements ClientSocket.Listener, Responder {
     private boolean acceptsGzip;
     private boolean serving;
     private boolean postponed;
-    private boolean awaitsTurn;
+private boolean awaitsTurn;
     private boolean writeQueued;
     /** The request being handled, or an earlier one, is the last that will be answered. */
     private boolean ending;
 
-    private @Nullable Http2Connection http2;
-    private boolean started;
     private boolean ended;
     private boolean inputClosed;
 
@@ -59,14 +57,6 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     @Override
     public void received(ByteBuf bytes, long earliestArrivalNanos) {
-        if (!started && Http2Connection.isPreface(bytes)) {
-            http2 = new Http2Connection(worker, socket);
-        }
-        started = true;
-        if (http2 != null) {
-            lastRequestNanos = earliestArrivalNanos;
-            http2.received(bytes, earliestArrivalNanos);
-        }
         while (bytes.isReadable() && !ending) {
             int length = Math.min(bytes.readableBytes(), worker.input.length);
             bytes.readBytes(worker.input, 0, length);
@@ -86,8 +76,7 @@ final class Connection implements ClientSocket.Listener, Responder {
         boolean keepsBytes = false;
         serving = true;
         postponed = awaitsTurn;
-        try {
-            requests.feed(worker.input, newBytes);
+try { requests.feed(worker.input, newBytes);
             Request request;
             while (!ending && !postponed && (request = requests.peek()) != null) {
                 handle(request, requests);
@@ -117,7 +106,7 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     private void handle(Request request, RequestReader requests) {
         worker.clock.countRequest();
-        worker.turns.countRequest();
+worker.turns.countRequest();
         acceptsGzip = request.acceptsGzip();
         receivedMillis = request.receivedMillis();
         if (receivedMillis != Request.NOT_STAMPED) {
@@ -255,9 +244,6 @@ final class Connection implements ClientSocket.Listener, Responder {
     public void settle() {
         if (serving) {
             return;
-        }
-        if (http2 != null) {
-            http2.settle();
         }
         outbox.flush();
         if (!socket.isOpen()) {
