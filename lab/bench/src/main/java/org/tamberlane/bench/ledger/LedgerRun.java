@@ -69,8 +69,12 @@ public final class LedgerRun {
                 .mapToObj(number -> CAMPAIGN.formatted(number, number / 20, 1 + number % 7, number * 37 % 100))
                 .collect(Collectors.joining());
         rig.admin().write("POST", "/v1/campaigns", campaigns);
+        List<String> leaders = new ArrayList<>();
+        while (leaders.size() < load.shards) {
+            leaders.add(leaderOf(leaders.size()));
+        }
         console.step("Offering %,d wins and %,d losses a second", load.wins, load.losses);
-        startBrokers();
+        startBrokers(leaders);
         Thread.sleep(warmUp);
         Reading before = read();
         Thread.sleep(duration);
@@ -90,7 +94,7 @@ public final class LedgerRun {
         return exact;
     }
 
-    private void startBrokers() throws IOException {
+    private void startBrokers(List<String> leaders) {
         FleetConfig fleet = FleetConfig.read(rig.cluster().fleetFile());
         for (int broker = 0; broker < BROKERS; broker++) {
             links.add(new Links(new NodeCertificate(fleet.tls(), Role.BROKER, List.of())));
@@ -99,11 +103,10 @@ public final class LedgerRun {
         for (int shard = 0; shard < load.shards; shard++) {
             var share = new PlayedBroker.Share(
                     shard, (double) load.wins / parts, (double) load.losses / parts, MOST_WAITING / parts);
-            String leader = leaderOf(shard);
             for (Links own : links) {
                 var broker = new PlayedBroker(share, acknowledged);
                 brokers.add(broker);
-                own.dial(fleet.ledger(leader).linkAddress(), broker);
+                own.dial(fleet.ledger(leaders.get(shard)).linkAddress(), broker);
                 var _ = own.thread()
                         .scheduleWithFixedDelay(broker::tick, 0, PlayedBroker.TICK_MILLIS, TimeUnit.MILLISECONDS);
             }
@@ -119,13 +122,20 @@ public final class LedgerRun {
         links.forEach(Links::close);
     }
 
-    private String leaderOf(int shard) throws IOException {
-        for (ClusterFile.Node node : ledgers()) {
-            if (Metrics.sum(node, "tamberlane_ledger_leader", "shard=\"" + shard + "\"") > 0) {
-                return node.name();
+    /** A leader elsewhere hands over to the region with two replicas after half a minute, so this waits for that. */
+    private String leaderOf(int shard) throws IOException, InterruptedException {
+        for (long until = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() - until < 0; Thread.sleep(200)) {
+            for (ClusterFile.Node node : ledgers()) {
+                boolean atHome = ledgers().stream()
+                                .filter(each -> each.region().equals(node.region()))
+                                .count()
+                        > 1;
+                if (atHome && Metrics.sum(node, "tamberlane_ledger_leader", "shard=\"" + shard + "\"") > 0) {
+                    return node.name();
+                }
             }
         }
-        throw new UserError("shard " + shard + " has no leader");
+        throw new UserError("shard " + shard + " has no leader in its home region");
     }
 
     private List<ClusterFile.Node> ledgers() {
