@@ -55,7 +55,7 @@ public final class WinRows {
 
     private void writePacked(WireWriter out, WinRow row) {
         boolean named = row.campaign().equals(campaignByNumber.put(row.bid().campaign(), row.campaign()));
-        boolean usual = !row.isCorrection() && row.recorded().equals(usually(row.notice()));
+        boolean usual = isUsual(row);
         int parts = (named ? 0 : CAMPAIGN)
                 | (row.ledgerMillis() == ledgerMillis ? 0 : LEDGER_TIME)
                 | (usual ? 0 : RECORDED);
@@ -87,6 +87,19 @@ public final class WinRows {
                 ? new WinRow(campaign, notice, usually(notice), null, ledgerMillis)
                 : new WinRow(
                         campaign, notice, in.record(RecordedWin::read), in.optional(RecordedWin::read), ledgerMillis);
+    }
+
+    /** A record's own {@code equals} would take a twentieth of a win's time. */
+    private static boolean isUsual(WinRow row) {
+        RecordedWin win = row.recorded();
+        RecordedWin usual = usually(row.notice());
+        return !row.isCorrection()
+                && win.day() == usual.day()
+                && win.costNanoUsd() == usual.costNanoUsd()
+                && win.chargedNanoUsd() == usual.chargedNanoUsd()
+                && win.aboveBidNanoUsd() == usual.aboveBidNanoUsd()
+                && win.timing() == usual.timing()
+                && win.basis() == usual.basis();
     }
 
     private static RecordedWin usually(Notice notice) {
