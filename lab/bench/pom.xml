@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>org.tamberlane</groupId>
-      <artifactId>tamberlane-escrow</artifactId>
+      <artifactId>tamberlane-bidder</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

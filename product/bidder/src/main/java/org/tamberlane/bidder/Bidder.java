@@ -58,7 +58,7 @@ final class Bidder implements Service {
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
-        uplink = new Uplink(node, campaigns::listenerFor);
+        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), Funnel.into(matches));
         var meters = new Meters(node.metrics());

@@ -25,9 +25,11 @@ import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.BrokerConfig;
+import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
+import org.tamberlane.node.link.Links;
 
 /** The bidder's links to every broker, and each shard's wallet and notice committer, all run on the links' thread. */
 public final class Uplink implements AutoCloseable {
@@ -43,13 +45,13 @@ public final class Uplink implements AutoCloseable {
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
-    public Uplink(Node<BidderConfig> node, IntFunction<Wallet.Listener> listenerByShard) throws IOException {
-        BidderConfig self = node.self();
-        control = node.links().thread();
-        List<BrokerConfig> brokers = bestFirst(node.fleet().brokers(), self);
+    public Uplink(BidderConfig self, FleetConfig fleet, Links links, IntFunction<Wallet.Listener> listenerByShard)
+            throws IOException {
+        control = links.thread();
+        List<BrokerConfig> brokers = bestFirst(fleet.brokers(), self);
         List<String> names = brokers.stream().map(BrokerConfig::name).toList();
         var random = new SecureRandom();
-        for (int shard = 0; shard < node.fleet().shards(); shard++) {
+        for (int shard = 0; shard < fleet.shards(); shard++) {
             var spool = new ThreadedSpool(shard, self.dataDir(), control);
             long nowNanos = System.nanoTime();
             var wallet = new Wallet(
@@ -68,7 +70,8 @@ public final class Uplink implements AutoCloseable {
         wallets = shards.stream().map(BidderShard::wallet).toList();
         committers = shards.stream().map(BidderShard::committer).toList();
         for (BrokerConfig broker : brokers) {
-            dialersByBroker.put(broker.name(), node.dial(broker.linkAddress(), new FromBroker(broker.name())));
+            dialersByBroker.put(
+                    broker.name(), links.dial(fleet.route(self, broker.linkAddress()), new FromBroker(broker.name())));
         }
         control.execute(this::tick);
     }

@@ -1,0 +1,205 @@
+package org.tamberlane.bench.fleet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
+import org.tamberlane.audit.Audit;
+import org.tamberlane.audit.admin.Spend;
+import org.tamberlane.bench.rig.Console;
+import org.tamberlane.bench.rig.Meter;
+import org.tamberlane.bench.rig.Rig;
+import org.tamberlane.bench.rig.Traffic;
+import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.command.ClusterFile;
+import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.link.Links;
+import org.tamberlane.node.tls.NodeCertificate;
+
+/** Puts many played bidders in the place of a cluster's own, and measures its brokers and its ledger. */
+public final class FleetRun {
+    private static final int BIDDERS_PER_THREAD = 10;
+    private static final long PLAY_MILLIS = 25;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final Duration AFTER_KILL = Duration.ofSeconds(15);
+
+    private record Reading(
+            long nanos,
+            long due,
+            long withoutPermit,
+            long bids,
+            long wins,
+            Map<String, Long> cpuMillisByRole,
+            Traffic traffic) {}
+
+    private final Rig rig;
+    private final Console console;
+    private final WorkloadSpec workload;
+    private final int size;
+    private final int rate;
+    private final PlayedBidder.Counts counts = new PlayedBidder.Counts();
+    private final List<Uplink> uplinks = new ArrayList<>();
+    private volatile int rateNow;
+
+    /** Each of the {@code size} bidders stands for {@code rate} requests a second. */
+    public FleetRun(Rig rig, Console console, WorkloadSpec workload, int size, int rate) {
+        this.rig = rig;
+        this.console = console;
+        this.workload = workload;
+        this.size = size;
+        this.rate = rate;
+    }
+
+    /** Returns whether the ledger has exactly the wins that were sent. */
+    public boolean measure(Duration warmUp, Duration duration) throws IOException, InterruptedException {
+        LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(1);
+        nodes("bidder").forEach(node -> rig.cluster().stop(node.name()));
+        console.step("Starting %,d played bidders at once", size);
+        long startNanos = System.nanoTime();
+        startBidders();
+        awaitAll("ready", Uplink::isUpToDate);
+        console.figure("All ready after", "%.0f s", (System.nanoTime() - startNanos) / 1e9);
+
+        console.step("Bidding as for %,d requests a second", (long) size * rate);
+        rateNow = rate;
+        Thread.sleep(warmUp);
+        counts.winMillis().reset();
+        Reading before = read();
+        Thread.sleep(duration);
+        Reading after = read();
+        print(before, after);
+
+        loseABroker(after);
+        rateNow = 0;
+        Thread.sleep(2 * PLAY_MILLIS);
+        awaitAll(
+                "rid of their notices",
+                uplink -> uplink.committers().getFirst().noticesInMemory() == 0 && uplink.spoolBytes() == 0);
+        List<Spend> spend = Audit.adminApi(rig.cluster().file()).spend(firstDay, firstDay.plusDays(3));
+        long wins = spend.stream().mapToLong(Spend::wins).sum();
+        boolean exact = wins == counts.wins().sum();
+        console.check(
+                "Charged once",
+                exact,
+                "%,d wins of %,d sent",
+                wins,
+                counts.wins().sum());
+        return exact;
+    }
+
+    private void startBidders() throws IOException {
+        FleetConfig fleet = FleetConfig.read(rig.cluster().fleetFile());
+        List<String> regions = rig.cluster().file().regions();
+        var threads = new ArrayList<Links>();
+        while (threads.size() < Math.ceilDiv(size, BIDDERS_PER_THREAD)) {
+            threads.add(new Links(new NodeCertificate(fleet.tls(), Role.BIDDER, List.of())));
+        }
+        for (int number = 0; number < size; number++) {
+            String name = "played-" + number;
+            Path data = Files.createDirectories(fleet.dataDir().resolve(name));
+            var self = new BidderConfig(name, regions.get(number % regions.size()), "", 0, 0, 1, data);
+            Links links = threads.get(number % threads.size());
+            var bidder = new PlayedBidder(self, fleet, links, workload, counts);
+            uplinks.add(bidder.uplink());
+            var _ = links.thread()
+                    .scheduleWithFixedDelay(() -> bidder.play(rateNow), 0, PLAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void loseABroker(Reading before) throws InterruptedException {
+        String name = nodes("broker").getFirst().name();
+        console.step("Killing %s", name);
+        rig.cluster().kill(name);
+        Thread.sleep(AFTER_KILL);
+        long withoutPermit = counts.withoutPermit().sum() - before.withoutPermit;
+        long due = counts.due().sum() - before.due;
+        console.figure(
+                "In the next " + AFTER_KILL.toSeconds() + " s",
+                "%.2f%% of bids had no permit, and %.1f%% were made",
+                100.0 * withoutPermit / due,
+                100.0 * (counts.bids().sum() - before.bids) / due);
+    }
+
+    private void awaitAll(String state, Predicate<Uplink> isSo) throws InterruptedException {
+        long untilNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!uplinks.stream().allMatch(isSo)) {
+            if (System.nanoTime() - untilNanos > 0) {
+                throw new UserError(uplinks.stream().filter(isSo.negate()).count() + " bidders are not " + state);
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    private List<ClusterFile.Node> nodes(String role) {
+        return rig.cluster().file().withRole(role);
+    }
+
+    private Reading read() {
+        Map<String, Long> cpuMillisByRole = rig.cluster().file().nodes().stream()
+                .collect(Collectors.groupingBy(ClusterFile.Node::role, Collectors.summingLong(this::cpuMillis)));
+        return new Reading(
+                System.nanoTime(),
+                counts.due().sum(),
+                counts.withoutPermit().sum(),
+                counts.bids().sum(),
+                counts.winsAnswered().sum(),
+                cpuMillisByRole,
+                Traffic.soFar(rig.cluster()));
+    }
+
+    private long cpuMillis(ClusterFile.Node node) {
+        return rig.cluster()
+                .process(node.name())
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElse(Duration.ZERO)
+                .toMillis();
+    }
+
+    private void print(Reading before, Reading after) {
+        double seconds = (after.nanos - before.nanos) / 1e9;
+        double due = (double) Math.max(1, after.due - before.due);
+        console.figure(
+                "Each second",
+                "%,.0f bids (%.1f%% of those due, %.2f%% without a permit), %,.0f wins acknowledged",
+                (after.bids - before.bids) / seconds,
+                100 * (after.bids - before.bids) / due,
+                100 * (after.withoutPermit - before.withoutPermit) / due,
+                (after.wins - before.wins) / seconds);
+        Histogram winMillis = counts.winMillis().getIntervalHistogram();
+        console.figure(
+                "Win notices",
+                "p50 %d ms, p99 %d ms",
+                winMillis.getValueAtPercentile(50),
+                winMillis.getValueAtPercentile(99));
+        for (String role : List.of("broker", "ledger")) {
+            long cpuMillis =
+                    after.cpuMillisByRole.getOrDefault(role, 0L) - before.cpuMillisByRole.getOrDefault(role, 0L);
+            long mostBytes = nodes(role).stream()
+                    .mapToLong(node -> Meter.residentBytes(node.pid()))
+                    .max()
+                    .orElseThrow();
+            console.figure(
+                    "All " + role + " nodes",
+                    "%.2f cores; %,d MB in the largest",
+                    cpuMillis / 1e3 / seconds,
+                    mostBytes / 1_000_000);
+        }
+        console.figure(
+                "Between regions",
+                "%.2f MB/s",
+                after.traffic.since(before.traffic).betweenRegions() / 1e6 / seconds);
+    }
+}

@@ -1,0 +1,157 @@
+package org.tamberlane.bench.fleet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Recorder;
+import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.escrow.wallet.Slice;
+import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.exchange.workload.WorkloadSpec;
+import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.link.Links;
+
+/** A bidder's own links, wallet and notice path, with made-up bids in place of requests. It runs on its links' thread. */
+final class PlayedBidder implements Wallet.Listener {
+    /** As in the default workload. */
+    private static final double BIDS_PER_REQUEST = 0.39;
+
+    /** A request that one campaign can't pay for goes to the next. */
+    private static final int CAMPAIGNS_TRIED = 4;
+
+    private static final long ONE_IN_MILLIONTHS = 1_000_000;
+
+    /** Over all bidders. */
+    record Counts(
+            LongAdder due,
+            LongAdder withoutPermit,
+            LongAdder bids,
+            LongAdder wins,
+            LongAdder winsAnswered,
+            Recorder winMillis) {
+        Counts() {
+            this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new Recorder(2));
+        }
+    }
+
+    private final WorkloadSpec workload;
+    private final Counts counts;
+    private final SplittableRandom random;
+    private final long[] revisions;
+    private final long[] prices;
+    private final Uplink uplink;
+    private long playedNanos = System.nanoTime();
+    private double bidsDue;
+    private long nextNumber;
+
+    PlayedBidder(BidderConfig self, FleetConfig fleet, Links links, WorkloadSpec workload, Counts counts)
+            throws IOException {
+        this.workload = workload;
+        this.counts = counts;
+        random = new SplittableRandom(self.name().hashCode());
+        revisions = new long[workload.campaigns()];
+        prices = new long[workload.campaigns()];
+        uplink = new Uplink(self, fleet, links, _ -> this);
+    }
+
+    Uplink uplink() {
+        return uplink;
+    }
+
+    /** Makes the bids that so many requests a second have called for since the last call. */
+    void play(double rate) {
+        long nowNanos = System.nanoTime();
+        bidsDue += (nowNanos - playedNanos) / 1e9 * rate * BIDS_PER_REQUEST;
+        playedNanos = nowNanos;
+        int due = (int) bidsDue;
+        bidsDue -= due;
+        counts.due.add(due);
+        Permit permit = uplink.wallets().getFirst().permit();
+        if (!permit.isValid(nowNanos)) {
+            counts.withoutPermit.add(due);
+            return;
+        }
+        for (int i = 0; i < due; i++) {
+            bid(permit, nowNanos);
+        }
+    }
+
+    @Override
+    public void defined(List<Definition> definitions) {
+        definitions.forEach(definition -> revisions[definition.campaign()] = definition.sequence());
+    }
+
+    @Override
+    public void priced(int campaign, long nanoUsd) {
+        prices[campaign] = nanoUsd;
+    }
+
+    @Override
+    public void worthTrying(int campaign) {}
+
+    /** A few campaigns make most of the bids. */
+    private void bid(Permit permit, long nowNanos) {
+        for (int tried = 0; tried < CAMPAIGNS_TRIED; tried++) {
+            int campaign = (int) (prices.length * Math.pow(random.nextDouble(), 4));
+            Slice slice = permit.isWorthTrying(campaign)
+                    ? permit.reserve(campaign, revisions[campaign], prices[campaign])
+                    : null;
+            if (slice != null) {
+                slice.commit(prices[campaign]);
+                counts.bids.increment();
+                settle(permit, slice, nextNumber++, nowNanos);
+                return;
+            }
+        }
+    }
+
+    private void settle(Permit permit, Slice slice, long number, long nowNanos) {
+        boolean won = random.nextDouble() < workload.winShare();
+        if (!won && random.nextDouble() >= workload.finalLossesShare()) {
+            return;
+        }
+        long wallMillis = System.currentTimeMillis();
+        var bid = new Bid(
+                0,
+                slice.campaign,
+                slice.generation,
+                slice.day(),
+                permit.lease(),
+                0,
+                number,
+                permit.stampMillis(),
+                prices[slice.campaign],
+                ONE_IN_MILLIONTHS,
+                wallMillis,
+                "default",
+                "300x250",
+                won ? new UUID(random.nextLong(), random.nextLong()).toString() : "",
+                "1",
+                permit.epoch());
+        var committer = uplink.committers().getFirst();
+        if (won) {
+            counts.wins.increment();
+            committer.submit(
+                    new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), wallMillis),
+                    outcome -> count(outcome, nowNanos));
+        } else {
+            committer.submit(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, wallMillis), _ -> {});
+        }
+    }
+
+    private void count(NoticeOutcome outcome, long sentNanos) {
+        if (outcome == NoticeOutcome.SAVED) {
+            counts.winsAnswered.increment();
+            counts.winMillis.recordValue(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos));
+        }
+    }
+}
