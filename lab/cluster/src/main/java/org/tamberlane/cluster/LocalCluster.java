@@ -3,6 +3,7 @@ package org.tamberlane.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -137,6 +138,19 @@ public final class LocalCluster implements AutoCloseable {
 
     public void resume(String name) {
         Processes.signal(running(name), "CONT");
+    }
+
+    /** Keeps every thread of a role's running nodes on some processors, given as {@code taskset} lists them. */
+    public void confine(String role, String cpus) throws IOException, InterruptedException {
+        for (ClusterFile.Node node : file().withRole(role)) {
+            Process taskset = new ProcessBuilder("taskset", "-acp", cpus, String.valueOf(node.pid()))
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            String complaint = new String(taskset.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (taskset.waitFor() != 0) {
+                throw new IOException(complaint.strip());
+            }
+        }
     }
 
     public boolean isReady(String name) {

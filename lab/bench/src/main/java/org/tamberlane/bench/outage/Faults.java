@@ -39,6 +39,23 @@ public final class Faults {
         return endure(stage, region, stage.cluster()::heal, noted);
     }
 
+    /** Its spools fill meanwhile. Once it bids again, it must not stop. */
+    public static List<Measure> farRegionHeals(Stage stage) throws IOException, InterruptedException {
+        String region = stage.farFrom(stage.rig().leader()).region();
+        Runnable noted = stage.witness().fault(Kind.PARTITION, Scope.REGION, region);
+        stage.cluster().partition(region);
+        Thread.sleep(stage.length());
+        stage.cluster().heal();
+        noted.run();
+        long mended = Stage.now();
+        Thread.sleep(AFTERMATH.multipliedBy(2));
+        long end = Stage.now();
+        return List.of(
+                new Measure("gap elsewhere", NO_GAP, seen -> seen.longestGap(mended, end, region)),
+                new Measure("back after the heal", Double.POSITIVE_INFINITY, seen -> seen.backAfter(mended, mended)),
+                new Measure("gap once it is back", NO_GAP, seen -> seen.longestNewGap(mended, end)));
+    }
+
     public static List<Measure> leadersDiskSlow(Stage stage) throws IOException, InterruptedException {
         Node leader = stage.rig().leader();
         Runnable noted = stage.witness().fault(Kind.OTHER, Scope.LEDGER, leader.name());

@@ -43,6 +43,16 @@ public record Seen(List<Gap> gaps, List<Long> victimBids) {
                 / 1e9;
     }
 
+    /** The longest that began in this time, in any region. */
+    double longestNewGap(long from, long to) {
+        return touching(from, to)
+                        .filter(gap -> gap.from() > from)
+                        .mapToLong(Gap::nanos)
+                        .max()
+                        .orElse(0)
+                / 1e9;
+    }
+
     /** How long after {@code from} the last gap of 0.25 s ended. */
     double backAfter(long from, long to) {
         return touching(from, to)

@@ -9,7 +9,7 @@ import org.tamberlane.escrow.Terms;
 /** Campaigns that outbid all others for a size of their own and never run dry, so that any gap in their bids shows. */
 public final class Sentinels {
     /** The one that is cut. */
-    static final String VICTIM = "victim";
+    public static final String VICTIM = "victim";
 
     static final String PREFIX = "sentinel-";
     static final long BUDGET_NANO_USD = 999_000_000L * 1_000_000_000;

@@ -36,12 +36,15 @@ public final class BenchOptions {
         SCENARIOS.put("leader-kill", new LeaderLoss(Fault.Kind.KILL));
         SCENARIOS.put("leader-freeze", new LeaderLoss(Fault.Kind.FREEZE));
         SCENARIOS.put("wins", new WinStorm());
+        SCENARIOS.put("win-overload", new WinOverload());
+        SCENARIOS.put("repeat-flood", new RepeatFlood());
         SCENARIOS.put("fresh-bidder", new FreshBidder());
         SCENARIOS.put("admin", new AdminTimings());
         SCENARIOS.put("patches", new Patches());
         SCENARIOS.put("reprice", new Reprice());
         SCENARIOS.put("leader-no-brokers", new Outage(Faults::leaderLosesBrokers));
         SCENARIOS.put("leader-region-off", new Outage(Faults::leadersRegionCutOff));
+        SCENARIOS.put("region-heals", new Outage(Faults::farRegionHeals));
         SCENARIOS.put("leader-deaf", new Outage(Faults::leaderHearsNothing));
         SCENARIOS.put("regions-apart", new Outage(Faults::twoRegionsApart));
         SCENARIOS.put("leader-slow-disk", new Outage(Faults::leadersDiskSlow, true));
@@ -70,6 +73,13 @@ public final class BenchOptions {
 
     @Mixin
     WireOptions wire;
+
+    @Option(
+            names = "--ledger-cpus",
+            paramLabel = "LIST",
+            description = "In win-overload, confines the ledger nodes to these processors, such as 0-1.")
+    @Nullable
+    String ledgerCpus;
 
     @Option(
             names = "--rate",
