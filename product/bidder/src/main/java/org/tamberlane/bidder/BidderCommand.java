@@ -25,7 +25,7 @@ public final class BidderCommand implements Subcommand, Callable<Integer> {
                 (fleet, name) -> {
                     var self = bidder.resolve(fleet, name);
                     // Opening the node takes a second, on one thread.
-                    warmUp.start(fleet.bidders().kernelGuard());
+                    warmUp.start(fleet);
                     return self;
                 },
                 opened -> new Bidder(opened, warmUp));

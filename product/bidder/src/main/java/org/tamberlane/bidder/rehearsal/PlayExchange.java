@@ -4,27 +4,25 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /** Sends bid requests on several connections at once, and a win or loss notice for each bid on one more. */
 final class PlayExchange implements AutoCloseable {
     static final int CONNECTIONS = 80;
 
-    private final List<SocketChannel> connections = new ArrayList<>();
-    private final SocketChannel notices;
-    private final ByteBuffer answer = ByteBuffer.allocate(16 * 1024);
-    private ByteBuffer unsentNotices = ByteBuffer.allocate(0);
+    private final List<PlayConnection> connections = new ArrayList<>();
+    private final PlayConnection notices;
     private int bids;
 
-    PlayExchange(InetSocketAddress bidder) throws IOException {
-        notices = SocketChannel.open(bidder);
-        notices.configureBlocking(false);
+    PlayExchange(InetSocketAddress bidder, Supplier<@Nullable SSLEngine> tls) throws IOException {
+        notices = new PlayConnection(bidder, tls.get());
+        notices.stopBlocking();
         while (connections.size() < CONNECTIONS) {
-            connections.add(SocketChannel.open(bidder));
+            connections.add(new PlayConnection(bidder, tls.get()));
         }
     }
 
@@ -35,21 +33,16 @@ final class PlayExchange implements AutoCloseable {
 
     /** Sends a request on each of the first {@code count} connections, and waits for the answers. */
     void playRound(int count, Supplier<byte[]> requests) throws IOException {
-        List<SocketChannel> busy = connections.subList(0, count);
-        for (SocketChannel connection : busy) {
-            connection.write(ByteBuffer.wrap(requests.get()));
+        List<PlayConnection> busy = connections.subList(0, count);
+        for (PlayConnection connection : busy) {
+            connection.send(requests.get());
         }
         var newNotices = new StringBuilder();
-        for (SocketChannel connection : busy) {
-            // Each answer is one small write, so one read takes it.
-            connection.read(answer.clear());
-            addNotice(new String(answer.array(), 0, answer.position(), ISO_8859_1), newNotices);
+        for (PlayConnection connection : busy) {
+            addNotice(connection.receive(), newNotices);
         }
-        if (!unsentNotices.hasRemaining()) {
-            unsentNotices = ByteBuffer.wrap(newNotices.toString().getBytes(ISO_8859_1));
-        }
-        notices.write(unsentNotices);
-        notices.read(answer.clear());
+        notices.send(newNotices.toString().getBytes(ISO_8859_1));
+        var _ = notices.receive();
     }
 
     private void addNotice(String response, StringBuilder out) {
@@ -66,7 +59,7 @@ final class PlayExchange implements AutoCloseable {
     @Override
     public void close() throws IOException {
         notices.close();
-        for (SocketChannel connection : connections) {
+        for (PlayConnection connection : connections) {
             connection.close();
         }
     }

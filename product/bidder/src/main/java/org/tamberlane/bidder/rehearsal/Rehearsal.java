@@ -2,6 +2,10 @@ package org.tamberlane.bidder.rehearsal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +25,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.bidder.bid.BidEndpoint;
@@ -37,10 +43,12 @@ import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.http.ListenerSettings;
+import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.status.MatchCounts;
 
 /**
- * Has the request path loaded and compiled before real traffic comes, by bidding on made-up requests over loopback.
+ * Has the request path loaded and compiled before real traffic comes, by bidding on made-up requests over loopback,
+ * through TLS if the bidder serves HTTPS.
  * Its listener, keys, campaigns, money and metrics are all its own, so nothing that it does can reach the ledger.
  *
  * <p>The compiler leaves out each branch that it has not seen taken, and starts again when one is. So the requests and
@@ -56,7 +64,7 @@ public final class Rehearsal {
     private static final int ROUNDS_PER_EDIT = 20;
     private static final int CAMPAIGNS_PER_EDIT = 20;
     private static final int REQUESTS_PER_HURRIED = 20;
-    private static final int REQUESTS_PER_GZIPPED = 20;
+    private static final int REQUESTS_PER_GZIPPED = 3;
 
     /** More than the shortest tmax in the requests, which then miss their deadlines. */
     private static final Duration ALLOWANCE = Duration.ofMillis(2);
@@ -75,13 +83,24 @@ public final class Rehearsal {
     private final CampaignIndexer campaigns = new CampaignIndexer(1, indexing::add);
     private final BooleanSupplier enough;
     private final boolean kernelGuard;
+    private final @Nullable SslContext serverTls;
+    private final @Nullable SslContext clientTls;
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final Meters meters = new Meters(metrics);
     private final PlayMoney money;
     private final List<byte[]> script = new ArrayList<>();
     private int sent;
 
-    private Rehearsal(BooleanSupplier enough, boolean kernelGuard) throws IOException {
+    private Rehearsal(BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
         this.enough = enough;
         this.kernelGuard = kernelGuard;
+        serverTls = https == null ? null : https.loadForNetty();
+        // The client reaches only this process's own listener, and has nothing to hide.
+        clientTls = https == null
+                ? null
+                : SslContextBuilder.forClient()
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                        .build();
         Template campaign = Template.load("campaign.txt");
         List<Offer> offers = Stream.generate(
                         () -> CampaignJson.parse(campaign.draw(random)).offer())
@@ -95,8 +114,9 @@ public final class Rehearsal {
     }
 
     /** Sends about this many requests, and stops early when {@code enough} says so. */
-    public static Result run(int requests, BooleanSupplier enough, boolean kernelGuard) throws IOException {
-        return new Rehearsal(enough, kernelGuard).play(requests);
+    public static Result run(int requests, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
+            throws IOException {
+        return new Rehearsal(enough, kernelGuard, https).play(requests);
     }
 
     private Result play(int requests) throws IOException {
@@ -116,10 +136,11 @@ public final class Rehearsal {
 
     private int playAct(int untilSent, PlayLedger ledger) throws IOException {
         try (HttpListener listener = listen(ledger);
-                var exchange = new PlayExchange(listener.address())) {
+                var exchange = new PlayExchange(listener.address(), this::newClientEngine)) {
             while (sent < untilSent && !enough.getAsBoolean()) {
                 if (random.nextInt(ROUNDS_PER_EDIT) == 0) {
                     random.ints(CAMPAIGNS_PER_EDIT, 0, CAMPAIGNS).forEach(money::edit);
+                    var _ = metrics.scrape();
                 }
                 money.step(Stops.NONE);
                 exchange.playRound(
@@ -129,6 +150,10 @@ public final class Rehearsal {
             }
             return exchange.bids();
         }
+    }
+
+    private @Nullable SSLEngine newClientEngine() {
+        return clientTls == null ? null : clientTls.newEngine(ByteBufAllocator.DEFAULT);
     }
 
     private void index() {
@@ -150,12 +175,11 @@ public final class Rehearsal {
                 Map.of("0", key.getBytes(UTF_8)),
                 "0");
         var parts = new BidderParts("rehearsal", campaigns, List.of(money.wallet()), Funnel.into(new MatchCounts(1)));
-        var meters = new Meters(new PrometheusRegistry());
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var threads = new AtomicInteger();
         return HttpListener.start(
                 new ListenerSettings(
-                        address, null, THREADS, Auctioneer.MAX_BODY_BYTES, Duration.ofMinutes(1), kernelGuard),
+                        address, serverTls, THREADS, Auctioneer.MAX_BODY_BYTES, Duration.ofMinutes(1), kernelGuard),
                 _ -> new Router(
                         new CurrentSettings(settings),
                         new BidEndpoint(parts, threads.getAndIncrement()),

@@ -7,6 +7,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.FleetConfig;
 
 /** Runs the {@link Rehearsal} on a thread of its own while the bidder starts, and decides when it is over. */
 public final class WarmUp {
@@ -22,10 +24,10 @@ public final class WarmUp {
     private volatile Runnable tidy = () -> {};
     private volatile boolean over;
 
-    public void start(boolean kernelGuard) {
+    public void start(FleetConfig fleet) {
         Thread.ofPlatform().daemon().name("rehearsal").start(() -> {
             try {
-                rehearse(kernelGuard);
+                rehearse(fleet);
                 cleanUp();
             } finally {
                 over = true;
@@ -43,14 +45,17 @@ public final class WarmUp {
         return over;
     }
 
-    private void rehearse(boolean kernelGuard) {
+    private void rehearse(FleetConfig fleet) {
         long ageMillis = ManagementFactory.getRuntimeMXBean().getUptime();
         long limitNanos = System.nanoTime() + AGE_LIMIT.minusMillis(ageMillis).toNanos();
         try {
             Rehearsal.Result result = Rehearsal.run(
-                    REQUESTS, () -> System.nanoTime() - limitNanos > 0 && loaded.getAsBoolean(), kernelGuard);
+                    REQUESTS,
+                    () -> System.nanoTime() - limitNanos > 0 && loaded.getAsBoolean(),
+                    fleet.bidders().kernelGuard(),
+                    fleet.bidHttps());
             LOG.info("Warmed up on {} made-up bids and {} notices", result.bids(), result.receipts());
-        } catch (IOException e) {
+        } catch (IOException | UserError e) {
             LOG.warn("Could not warm up over loopback, so the first requests will be slow: {}", e.getMessage());
         }
     }

@@ -5,15 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.request.RequestReader;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.HttpsFiles;
+import org.tamberlane.node.setup.Credentials;
 
 class RehearsalTest {
-    @Test
-    void exercisesBidsNoBidsAndNotices() throws IOException {
-        Rehearsal.Result result = Rehearsal.run(2_000, () -> false, true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exercisesBidsNoBidsAndNotices(boolean https, @TempDir Path dir) throws IOException {
+        var files = new HttpsFiles("bid_https", dir.resolve("https.pem"), dir.resolve("https.key"));
+        Path fleet = Files.copy(Path.of("../../deploy/fleet.example.yaml"), dir.resolve("fleet.yaml"));
+        Credentials.createForLoopback(FleetConfig.read(fleet), files.certFile(), files.keyFile());
+
+        Rehearsal.Result result = Rehearsal.run(2_000, () -> false, true, https ? files : null);
 
         assertThat(result.bids()).isBetween(20, 1_800);
         assertThat(result.receipts()).isBetween(1, result.bids());
