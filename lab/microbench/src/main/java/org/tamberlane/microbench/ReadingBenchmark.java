@@ -43,7 +43,7 @@ public class ReadingBenchmark {
     @Benchmark
     public int read() {
         byte[] body = bodies[turn++ & (REQUESTS - 1)];
-        reader.read(body, 0, body.length, 0);
+        reader.read(body, 0, body.length);
         return reader.request().tmaxMillis;
     }
 }

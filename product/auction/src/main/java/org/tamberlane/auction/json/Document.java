@@ -1,7 +1,6 @@
 package org.tamberlane.auction.json;
 
 import static org.tamberlane.auction.json.Words.EACH_BYTE;
-import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 /**
  * A copy of a document's bytes, and the grammar of its strings, numbers and words. Zeros follow the last byte. No token
@@ -17,60 +16,64 @@ final class Document {
 
     byte[] bytes = new byte[LEAST_CAPACITY];
     int length;
+    SpecialBytes special = new SpecialBytes(bytes);
 
     /** Returns where its first token stands. */
     int load(byte[] source, int offset, int count) {
         int needed = count + PADDING_BYTES;
         if (needed > bytes.length || (bytes.length > KEPT_CAPACITY && needed <= KEPT_CAPACITY)) {
             bytes = new byte[Math.max(LEAST_CAPACITY, 2 * Integer.highestOneBit(needed - 1))];
+            special = new SpecialBytes(bytes);
         }
         System.arraycopy(source, offset, bytes, 0, count);
         Words.put(bytes, count, 0);
+        special.mark(count);
         length = count;
         return afterSpace(Words.part(bytes, 0, 3) == BYTE_ORDER_MARK ? 3 : 0);
     }
 
-    static boolean isSpace(int b) {
+    private static boolean isSpace(int b) {
         return b == ' ' || b == '\n' || b == '\r' || b == '\t';
     }
 
     int afterSpace(int from) {
+        if (bytes[from] == ' ' && bytes[from + 1] > ' ') {
+            return from + 1;
+        }
         int at = from;
         while (isSpace(bytes[at])) {
             at++;
+            at += Long.numberOfTrailingZeros(Words.whole(bytes, at) ^ ' ' * EACH_BYTE) >>> 3;
         }
         return at;
     }
 
-    /** Finds the next quote, backslash or control character, sixteen bytes at a time. */
-    static int afterPlainText(byte[] bytes, int from) {
-        for (int at = from; ; at += 2 * Long.BYTES) {
-            long first = specials(Words.whole(bytes, at));
-            long second = specials(Words.whole(bytes, at + Long.BYTES));
-            if ((first | second) != 0) {
-                int bits = Long.numberOfTrailingZeros(first);
-                return at + ((bits + (Long.numberOfTrailingZeros(second) & -(bits >>> 6))) >>> 3);
-            }
+    /** As {@link #afterSpace}, where nothing else may stand. */
+    int afterSomeSpace(int from) {
+        if (!isSpace(bytes[from])) {
+            throw malformedAt(from);
         }
+        return afterSpace(from);
     }
 
-    /** Only the lowest bit is exact. */
-    private static long specials(long word) {
-        // Flipping bit 1 puts the quote just above the control characters, so one subtraction finds both.
-        long low = (word ^ 2 * EACH_BYTE) - '!' * EACH_BYTE;
-        long backslashes = (word ^ '\\' * EACH_BYTE) - EACH_BYTE;
-        return (low | backslashes) & ~word & HIGH_BITS;
+    /** Passes this character, which must be the next but for white space. */
+    int after(char expected, int from) {
+        int at = afterSpace(from);
+        if (bytes[at] != expected) {
+            throw malformedAt(at);
+        }
+        return at + 1;
     }
 
     /** Finds the quote that ends a string, from a place inside it that is not within an escape. */
     int closingQuote(int from) {
-        int at = afterPlainText(bytes, from);
+        int at = SpecialBytes.next(special.bits, from);
         while (bytes[at] != '"') {
             int escapeBytes = bytes[at] == '\\' ? Escapes.length(bytes, at, length) : 0;
             if (escapeBytes == 0) {
                 throw malformedAt(at);
             }
-            at = afterPlainText(bytes, at + escapeBytes);
+            at = SpecialBytes.next(special.bits, at + escapeBytes);
         }
         return at;
     }
@@ -90,7 +93,7 @@ final class Document {
         return from + word.length();
     }
 
-    int afterNumber(int firstDigit) {
+    private int afterNumber(int firstDigit) {
         int at = afterDigits(firstDigit);
         // Arithmetic, since whether a number starts with a zero is hard to predict.
         int startsWithZero = ((bytes[firstDigit] ^ '0') - 1) >> 31;

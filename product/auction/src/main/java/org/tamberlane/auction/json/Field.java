@@ -1,12 +1,8 @@
 package org.tamberlane.auction.json;
 
 import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 128. */
+/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 255. */
 public enum Field {
     ACAT,
     API,
@@ -116,13 +112,6 @@ public enum Field {
     WMIN,
     WRATIO,
     WSEAT;
-
-    private static final Map<String, Field> BY_NAME =
-            Stream.of(values()).collect(Collectors.toMap(Field::jsonName, field -> field));
-
-    static @Nullable Field named(Text name) {
-        return BY_NAME.get(name.toString());
-    }
 
     public String jsonName() {
         return switch (name()) {

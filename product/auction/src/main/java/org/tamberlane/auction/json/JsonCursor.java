@@ -1,5 +1,6 @@
 package org.tamberlane.auction.json;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,56 +9,57 @@ import org.jspecify.annotations.Nullable;
  * encoding inside strings: a Latin-1 user agent is no reason to refuse a request.
  */
 final class JsonCursor {
-    private static final Field[] FIELDS = Field.values();
+    /** By ordinal, and null for {@link Tape#NO_FIELD}. */
+    private static final @Nullable Field[] FIELDS = Arrays.copyOf(Field.values(), Tape.NO_FIELD + 1);
 
     private final Document document = new Document();
-    private final Tape tape = new Tape(document);
+    private final Tape tape = new Tape();
+    private final Parser parser = new Parser(document, tape);
     private final Text text = new Text();
     private final Escapes escapes = new Escapes();
-    private byte[] events = {};
-    private int event;
-    private int span;
+    private int entry;
 
     /** Throws {@link MalformedRequest} if it is not JSON. */
     void open(byte[] bytes, int offset, int length) {
-        start(document.load(bytes, offset, length), 0);
+        start(document.load(bytes, offset, length));
     }
 
     /** As {@link #open}, but returns false, and reads no further, if the document does not start as an object. */
-    boolean openObject(byte[] bytes, int offset, int length, int sender) {
+    boolean openObject(byte[] bytes, int offset, int length) {
         int first = document.load(bytes, offset, length);
         if (document.bytes[first] != '{') {
             return false;
         }
-        start(first, sender);
+        start(first);
         return true;
     }
 
-    private void start(int first, int sender) {
-        tape.record(first, sender);
-        events = tape.events;
-        event = 0;
-        span = 0;
+    private void start(int first) {
+        parser.parse(first);
+        entry = 0;
     }
 
     /**
      * The kind of value ahead, as a constant of {@link Tape}. Strings, numbers and booleans are all scalars, since
      * exchanges send one in place of another.
      */
-    byte shape() {
-        return events[event];
+    int shape() {
+        return tape.shape(entry);
     }
 
     /** Steps into an object or array. */
     void enter() {
-        event++;
+        entry++;
     }
 
     /** Moves to the value of the next known field, or leaves the object and returns null. */
     @Nullable
     Field nextField() {
-        int next = events[event++];
-        return next < 0 ? null : FIELDS[next];
+        Field field = FIELDS[tape.field(entry)];
+        if (field == null) {
+            entry++;
+        }
+        return field;
     }
 
     /** Moves to the next element, or leaves the array and returns false. */
@@ -65,24 +67,33 @@ final class JsonCursor {
         if (shape() != Tape.CLOSE) {
             return true;
         }
-        event++;
+        entry++;
         return false;
     }
 
     /** A string without its quotes and escapes, or another scalar as written. Valid until the next call. */
     Text scalar() {
-        event++;
-        int from = tape.spans[span];
-        int to = tape.spans[span + 1];
-        span += 2;
+        int from = tape.from(entry);
+        int to = tape.to(entry++);
         return to < 0 ? escapes.decode(document.bytes, from, -to, text) : text.view(document.bytes, from, to - from);
+    }
+
+    /** Consumes the value if it is from one to eight digits, quoted or not. Otherwise it returns -1. */
+    int shortInteger() {
+        int from = tape.from(entry);
+        long word = Words.whole(document.bytes, from);
+        int digits = Words.leadingDigits(word);
+        if (digits == 0 || from + digits != tape.to(entry)) {
+            return -1;
+        }
+        entry++;
+        return (int) Words.decimal(word, digits);
     }
 
     void skip() {
         int levels = 0;
         do {
-            int next = events[event++];
-            span += next == Tape.SCALAR ? 2 : 0;
+            int next = tape.shape(entry++);
             levels += next == Tape.OBJECT || next == Tape.ARRAY ? 1 : next == Tape.CLOSE ? -1 : 0;
         } while (levels > 0);
     }

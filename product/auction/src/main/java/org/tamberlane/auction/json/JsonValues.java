@@ -23,10 +23,10 @@ public final class JsonValues {
     private boolean doubt;
 
     /** Returns false if the document does not start as an object, and throws {@link MalformedRequest} if it is broken. */
-    public boolean openObject(byte[] bytes, int offset, int length, int sender) {
+    public boolean openObject(byte[] bytes, int offset, int length) {
         openLists = 0;
         doubt = false;
-        return cursor.openObject(bytes, offset, length, sender);
+        return cursor.openObject(bytes, offset, length);
     }
 
     public boolean atScalar() {
@@ -141,6 +141,11 @@ public final class JsonValues {
 
     /** 0 or 1 for a flag, and {@link #OTHER} for anything else that is present. */
     public int flagOrOther(int ifAbsent) {
+        int digits = cursor.shortInteger();
+        return digits >= 0 ? Math.min(digits, OTHER) : anyFlag(ifAbsent);
+    }
+
+    private int anyFlag(int ifAbsent) {
         boolean scalar = atScalar();
         Text text = text();
         if (scalar && text.isEmpty()) {
@@ -157,6 +162,11 @@ public final class JsonValues {
 
     /** A whole number, rounded down. */
     public int integer(int ifAbsent) {
+        int digits = cursor.shortInteger();
+        return digits >= 0 ? digits : anyInteger(ifAbsent);
+    }
+
+    private int anyInteger(int ifAbsent) {
         return Math.clamp(number(text(), 0, false, ifAbsent, ifAbsent), Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 

@@ -1,73 +1,62 @@
 package org.tamberlane.auction.json;
 
-import org.tamberlane.auction.json.Phrase.Ending;
+import java.util.Arrays;
 
 /**
- * What is left of a document once its syntax has been checked and its unknown fields dropped: a byte for each event,
- * which is a {@link Field}'s ordinal or one of the constants here, and the place of each scalar.
+ * What is left of a document once its unknown fields are dropped: an entry for each value, and one for the end of each
+ * object and array. From its lowest bits, an entry holds the ordinal of the value's {@link Field}, its shape, and where
+ * a scalar's text starts and ends.
  */
 final class Tape {
-    static final byte OBJECT = -1;
-    static final byte ARRAY = -2;
-    static final byte SCALAR = -3;
-    static final byte NULL = -4;
-    static final byte CLOSE = -5;
+    static final int OBJECT = 1;
+    static final int ARRAY = 2;
+    static final int SCALAR = 3;
+    static final int NULL = 4;
+    static final int CLOSE = 5;
 
-    byte[] events = {};
+    /** For an element of an array, and for a {@link #CLOSE}. */
+    static final int NO_FIELD = 0xff;
 
-    /** Two for each scalar: where its text starts, and where it ends. The end is negated if the text has escapes. */
-    int[] spans = {};
+    private static final int LEAST_ENTRIES = 512;
+    private static final int MOST_KEPT_ENTRIES = 1 << 13;
 
-    private final Document document;
-    private final Phrasebook phrasebook;
+    private long[] entries = new long[LEAST_ENTRIES];
+    private int size;
 
-    Tape(Document document) {
-        this.document = document;
-        phrasebook = new Phrasebook(document);
+    void clear() {
+        if (size <= MOST_KEPT_ENTRIES && entries.length > MOST_KEPT_ENTRIES) {
+            entries = new long[LEAST_ENTRIES];
+        }
+        size = 0;
     }
 
-    /** Reads the document from its first token, and throws {@link MalformedRequest} if it is not JSON. */
-    void record(int start, int sender) {
-        byte[] bytes = document.bytes;
-        if (events.length != bytes.length) {
-            // An event takes at least one byte of a document, and a scalar two.
-            events = new byte[bytes.length];
-            spans = new int[bytes.length];
+    /**
+     * Adds nothing for {@link FieldNames#UNKNOWN}.
+     *
+     * @param to negated if the text has escapes
+     */
+    void add(int field, int shape, int from, int to) {
+        if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size);
         }
-        byte[] events = this.events;
-        int[] spans = this.spans;
-        int eventCount = 0;
-        int spanCount = 0;
-        int at = start;
-        Phrase phrase = phrasebook.start(sender);
-        do {
-            phrase = phrasebook.next(phrase, bytes, at);
-            Words.put(events, eventCount, phrase.events);
-            eventCount += phrase.eventCount;
-            at += phrase.length;
-            int from = at;
-            int to = at;
-            if (phrase.ending == Ending.STRING) {
-                to = Document.afterPlainText(bytes, at);
-                at = to + 1;
-                if (bytes[to] != '"') {
-                    to = -document.closingQuote(to);
-                    at = 1 - to;
-                }
-            } else if (phrase.ending == Ending.NUMBER) {
-                at = document.afterNumber(--from);
-                to = at;
-            } else if (phrase.ending == Ending.OTHER_LITERAL) {
-                at = document.afterLiteral(--from);
-                to = at;
-            }
-            // Writing every span, and moving on only past those that are kept, saves a branch.
-            spans[spanCount] = from;
-            spans[spanCount + 1] = to;
-            spanCount += 2 * phrase.keptScalars;
-        } while (phrase.ending != Ending.DOCUMENT);
-        if (document.afterSpace(at) != document.length) {
-            throw document.malformedAt(at);
-        }
+        // Writing every entry, and moving on only past those that are kept, saves a branch that is hard to predict.
+        entries[size] = field | shape << 8 | (long) from << 16 | (long) to << 40;
+        size += 1 + (field >> 31);
+    }
+
+    int field(int entry) {
+        return (int) entries[entry] & 0xff;
+    }
+
+    int shape(int entry) {
+        return (int) entries[entry] >>> 8 & 0xff;
+    }
+
+    int from(int entry) {
+        return (int) (entries[entry] >>> 16) & 0xff_ffff;
+    }
+
+    int to(int entry) {
+        return (int) (entries[entry] >> 40);
     }
 }

@@ -20,8 +20,12 @@ public final class Text {
         return new Text().view(utf8, 0, utf8.length);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     public Text view(byte[] bytes, int offset, int length) {
-        this.bytes = bytes;
+        // Storing a reference costs a collector's barrier, and it is nearly always the same one.
+        if (this.bytes != bytes) {
+            this.bytes = bytes;
+        }
         this.offset = offset;
         this.length = length;
         return this;

@@ -26,13 +26,13 @@ public final class CursorComparison {
     private static final JsonFactory JACKSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(Syntax.MAX_DEPTH)
+                    .maxNestingDepth(Parser.MAX_DEPTH)
                     .maxNumberLength(Integer.MAX_VALUE)
                     .maxNameLength(Integer.MAX_VALUE)
                     .build())
             .build();
 
-    /** Has read every earlier document, broken ones too, and so recognises phrases that a new cursor must parse. */
+    /** Has read every earlier document, broken ones too, and so has their remains in its buffers. */
     private static final JsonCursor EXPERIENCED = new JsonCursor();
 
     private CursorComparison() {}

@@ -45,11 +45,7 @@ public final class BidEndpoint {
     private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(
-                    body.array(),
-                    body.arrayOffset() + body.position(),
-                    body.remaining(),
-                    exchange.name().hashCode());
+            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;

@@ -9,10 +9,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What a cursor has learned from earlier documents must never change what it makes of the next. */
-class PhrasebookTest {
+/** Holds the cursor to Jackson on the documents that are hardest for it. */
+class JsonCursorTest {
     private static final List<String> NAMES = List.of(
-            "id", "w", "ext", "x", "", "\\u0069d", "\\u0062\\u0069\\u0064floor", "a_name_too_long_for_any_phrase");
+            "id",
+            "w",
+            "ext",
+            "x",
+            "",
+            "\\u0069d",
+            "\\u0062\\u0069\\u0064floor",
+            "id\\u0000",
+            "private_auction",
+            "private_auctions");
     private static final List<String> SCALARS = List.of(
             "0", "7", "123456789", "0.5", "-1", "2E+3", "true", "false", "null", "\"\"", "\"a\\\"b\"", "\"},{\\\\\"");
     private static final String STRAY = "{}[],:\"\\ 0;?e.-n\0";
@@ -36,14 +45,38 @@ class PhrasebookTest {
     }
 
     @Test
-    void startsAgainWhenFullInTheMiddleOfADocument() {
-        String members = IntStream.range(0, 3 * Phrasebook.MAX_PHRASES)
-                .mapToObj(i -> "\"n" + i + "\":1,")
-                .collect(Collectors.joining());
-        byte[] document = ("{" + members + "\"id\":\"last\"}").getBytes(UTF_8);
+    void knowsEveryFieldAndNoNameThatIsOneCharacterOff() {
+        for (Field field : Field.values()) {
+            String name = field.jsonName();
+            assertThat(CursorComparison.scalars(member(name))).containsExactly("1");
+            for (int i = 0; i <= name.length(); i++) {
+                CursorComparison.check(member(name.substring(0, i)));
+                CursorComparison.check(
+                        member(name.substring(0, i) + "x" + name.substring(Math.min(i + 1, name.length()))));
+            }
+        }
+    }
 
-        assertThat(CursorComparison.check(document)).isTrue();
-        assertThat(CursorComparison.scalars(document)).containsExactly("last");
+    @Test
+    void findsEachKindOfByteAtEveryPlaceInAString() {
+        for (int place = 0; place < 140; place++) {
+            for (int character = 0; character < 0x80; character++) {
+                String text = "é".repeat(place / 2) + "a".repeat(place % 2) + (char) character + "n";
+                boolean allowed = character >= ' ' && character != '"';
+                assertThat(isJson("{\"id\":\"" + text + "\"}")).isEqualTo(allowed);
+                assertThat(isJson("{\"x\":{\"" + text + "\":1}}")).isEqualTo(allowed);
+            }
+        }
+    }
+
+    @Test
+    void nestsToItsLimitInKnownAndUnknownFieldsAlike() {
+        for (String name : List.of("ext", "x")) {
+            for (int depth = Parser.MAX_DEPTH - 1; depth <= Parser.MAX_DEPTH + 1; depth++) {
+                assertThat(isJson(("{\"" + name + "\":").repeat(depth) + "1" + "}".repeat(depth)))
+                        .isEqualTo(depth <= Parser.MAX_DEPTH);
+            }
+        }
     }
 
     @Test
@@ -54,20 +87,8 @@ class PhrasebookTest {
         }
     }
 
-    @Test
-    void recognisesAPhraseWhateverNumberFollowsIt() {
-        var document = new Document();
-        var phrasebook = new Phrasebook(document);
-
-        Phrase learned = firstPhrase("{\"w\":300}", document, phrasebook);
-
-        assertThat(firstPhrase("{\"w\":\"300\"}", document, phrasebook)).isNotSameAs(learned);
-        assertThat(firstPhrase("{\"w\":728}", document, phrasebook)).isSameAs(learned);
-    }
-
-    private static Phrase firstPhrase(String json, Document document, Phrasebook phrasebook) {
-        int start = document.load(json.getBytes(UTF_8), 0, json.length());
-        return phrasebook.next(phrasebook.start(0), document.bytes, start);
+    private static byte[] member(String name) {
+        return ("{\"" + name + "\":1}").getBytes(UTF_8);
     }
 
     private static boolean isJson(String document) {
