@@ -43,7 +43,7 @@ public class ReadingBenchmark {
     @Benchmark
     public int read() {
         byte[] body = bodies[turn++ & (REQUESTS - 1)];
-        reader.read(body, 0, body.length);
+        reader.read(body, 0, body.length, 0);
         return reader.request().tmaxMillis;
     }
 }

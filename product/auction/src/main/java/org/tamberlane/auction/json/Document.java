@@ -7,7 +7,7 @@ import static org.tamberlane.auction.json.Words.EACH_BYTE;
  * may hold one, so nothing here needs to look out for the end.
  */
 final class Document {
-    private static final int PADDING_BYTES = 32;
+    private static final int PADDING_BYTES = Phrase.MAX_BYTES + Long.BYTES;
     private static final int BYTE_ORDER_MARK = 0xBFBBEF;
     private static final int LEAST_CAPACITY = 1 << 12;
 
@@ -78,8 +78,45 @@ final class Document {
         return at;
     }
 
-    /** For a number, {@code true}, {@code false} or {@code null}. */
-    int afterLiteral(int from) {
+    // The next two take the buffers as arguments, since reading the fields again costs their callers a quarter more
+    // time.
+
+    /** Passes a string from just inside it, and writes its span as {@link Tape#spans} has them. */
+    int string(byte[] bytes, byte[] specialBits, int from, int[] spans, int span) {
+        int to = SpecialBytes.next(specialBits, from);
+        spans[span] = from;
+        if (bytes[to] == '"') {
+            spans[span + 1] = to;
+        } else {
+            to = closingQuote(to);
+            spans[span + 1] = -to;
+        }
+        return to + 1;
+    }
+
+    /** The same for a number, {@code true}, {@code false} or {@code null}, from its start. */
+    int literal(byte[] bytes, int from, int[] spans, int span) {
+        long word = Words.whole(bytes, from);
+        int digits = Words.leadingDigits(word);
+        int to = isWholeInteger(word, digits) ? from + digits : afterLiteral(from);
+        spans[span] = from;
+        spans[span + 1] = to;
+        return to;
+    }
+
+    /** Whether the word's leading digits are an integer, with nothing more to it. */
+    private static boolean isWholeInteger(long word, int digits) {
+        int next = (byte) (word >>> (Byte.SIZE * digits));
+        // Arithmetic, since a number's length and first digit are hard to predict.
+        int startsWithZero = ((((int) word & 0xff) ^ '0') - 1) >> 31;
+        return digits > 0
+                && (startsWithZero & (digits - 1)) == 0
+                && next != '.'
+                && (next | 0x20) != 'e'
+                && digits < Long.BYTES;
+    }
+
+    private int afterLiteral(int from) {
         int first = bytes[from];
         if (first <= '9') {
             return afterNumber(first == '-' ? from + 1 : from);

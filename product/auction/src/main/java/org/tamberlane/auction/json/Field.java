@@ -2,7 +2,7 @@ package org.tamberlane.auction.json;
 
 import java.util.Locale;
 
-/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 255. */
+/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 128. */
 public enum Field {
     ACAT,
     API,

@@ -45,7 +45,7 @@ final class FieldNames {
     }
 
     private static int slot(long first, long second, long multiplier) {
-        return (int) ((first + second) * multiplier >>> (Long.SIZE - SLOT_BITS));
+        return (int) (((first + second) * multiplier) >>> (Long.SIZE - SLOT_BITS));
     }
 
     private static long[] masks() {

@@ -18,15 +18,15 @@ public final class JsonValues {
     private static final int BEFORE_LONE_VALUE = 1;
     private static final int AFTER_LONE_VALUE = 2;
 
-    private final JsonCursor cursor = new JsonCursor();
+    private final JsonCursor cursor = new JsonCursor(Phrasebook.USUAL_BURST);
     private long openLists;
     private boolean doubt;
 
     /** Returns false if the document does not start as an object, and throws {@link MalformedRequest} if it is broken. */
-    public boolean openObject(byte[] bytes, int offset, int length) {
+    public boolean openObject(byte[] bytes, int offset, int length, int sender) {
         openLists = 0;
         doubt = false;
-        return cursor.openObject(bytes, offset, length);
+        return cursor.openObject(bytes, offset, length, sender);
     }
 
     public boolean atScalar() {

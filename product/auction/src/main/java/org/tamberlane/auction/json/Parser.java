@@ -1,120 +1,113 @@
 package org.tamberlane.auction.json;
 
-/**
- * JSON's grammar, apart from the insides of scalars. It checks a whole {@link Document}, and puts the values of known
- * fields on a {@link Tape}. Its methods take the place where something starts, and return the place after it.
- *
- * <p>The usual spellings are passed here, and the rest by the document. The buffers go from call to call as arguments,
- * because reading them from their fields again takes a quarter more time.
- */
+/** JSON's grammar, apart from the insides of scalars. It checks a {@link Document}, and writes it to a {@link Tape}. */
 final class Parser {
     static final int MAX_DEPTH = 64;
+
+    private static final int NOT_SKIPPING = MAX_DEPTH + 1;
+
+    /**
+     * All that the grammar remembers at the start of a document, or just after a scalar in it.
+     *
+     * @param objects a bit for each open level, set for objects, innermost lowest
+     * @param skippedDepth the depth inside the outermost open value of an unknown field
+     */
+    record State(int depth, long objects, int skippedDepth) {
+        static final State START = new State(0, 0, NOT_SKIPPING);
+    }
 
     private final Document document;
     private final Tape tape;
     private final Escapes escapes = new Escapes();
     private final Text name = new Text();
+    private State stoppedIn = State.START;
 
     Parser(Document document, Tape tape) {
         this.document = document;
         this.tape = tape;
     }
 
-    /** Throws {@link MalformedRequest} if the document is not JSON. */
-    void parse(int start) {
-        tape.clear();
-        int end = document.afterSpace(record(document.bytes, document.special.bits, start));
-        if (end != document.length) {
-            throw document.malformedAt(end);
+    /** Returns where the outermost value ends. Throws {@link MalformedRequest} if that is not JSON. */
+    int readRest(State state, int from) {
+        return read(state, from, false);
+    }
+
+    /** As {@link #readRest}, but stops at the first byte of the next scalar, having written its event and not its span. */
+    int readToScalar(State state, int from) {
+        stoppedIn = State.START;
+        return read(state, from, true);
+    }
+
+    /** The state after the scalar at which {@link #readToScalar} stopped, or the start if none was left. */
+    State stoppedIn() {
+        return stoppedIn;
+    }
+
+    /** Each round passes the punctuation and name before a value, and then a scalar or an opening bracket. */
+    private int read(State state, int from, boolean stopsAtScalar) {
+        byte[] bytes = document.bytes;
+        byte[] special = document.special.bits;
+        byte[] events = tape.events;
+        int[] spans = tape.spans;
+        int eventCount = tape.eventCount;
+        int spanCount = tape.spanCount;
+        int depth = state.depth();
+        long objects = state.objects();
+        int skippedDepth = state.skippedDepth();
+        int at = from;
+        for (boolean afterValue = depth > 0; ; ) {
+            for (int next; afterValue && depth > 0 && (next = bytes[at++]) != ','; ) {
+                if (next == closing(objects)) {
+                    events[eventCount] = Tape.CLOSE;
+                    eventCount += isBelow(depth, skippedDepth);
+                    skippedDepth = depth == skippedDepth ? NOT_SKIPPING : skippedDepth;
+                    objects >>>= 1;
+                    depth--;
+                } else {
+                    at = document.afterSomeSpace(at - 1);
+                }
+            }
+            if (afterValue && depth == 0) {
+                break;
+            }
+            int kept = isBelow(depth, skippedDepth);
+            if ((objects & 1) == 1) {
+                int start = bytes[at] == '"' ? at + 1 : document.after('"', at);
+                int end = SpecialBytes.next(special, start);
+                if (kept == 1) {
+                    int field = bytes[end] == '"' ? FieldNames.find(bytes, start, end - start) : escapedField(start);
+                    kept = isBelow(FieldNames.UNKNOWN, field);
+                    events[eventCount] = (byte) field;
+                    eventCount += kept;
+                }
+                boolean usual = (short) Words.whole(bytes, end) == ('"' | ':' << Byte.SIZE);
+                at = usual ? end + 2 : document.after(':', document.closingQuote(end) + 1);
+            }
+            at = afterSpace(bytes, at);
+            int first = bytes[at];
+            if (first == '{' || first == '[') {
+                depth = deeper(depth);
+                objects = objects << 1 | (first == '{' ? 1 : 0);
+                skippedDepth = kept == 1 ? NOT_SKIPPING : Math.min(skippedDepth, depth);
+                events[eventCount] = first == '{' ? Tape.OBJECT : Tape.ARRAY;
+                eventCount += kept;
+                at = afterSpace(bytes, at + 1);
+                afterValue = bytes[at] == closing(objects);
+                continue;
+            }
+            events[eventCount] = first == 'n' ? Tape.NULL : Tape.SCALAR;
+            eventCount += kept;
+            if (stopsAtScalar) {
+                stoppedIn = new State(depth, objects, skippedDepth);
+                break;
+            }
+            at = first == '"'
+                    ? document.string(bytes, special, at + 1, spans, spanCount)
+                    : document.literal(bytes, at, spans, spanCount);
+            spanCount += first == 'n' ? 0 : 2 * kept;
+            afterValue = true;
         }
-    }
-
-    /** Each round of the loop passes one member or element, up to the comma after it or into its first child. */
-    private int record(byte[] bytes, byte[] special, int start) {
-        int depth = 0;
-        long objects = 0; // a bit for each open level, set for objects, innermost lowest
-        int at = start;
-        do {
-            int field = Tape.NO_FIELD;
-            if ((objects & 1) == 1) {
-                int from = afterQuote(bytes, at);
-                int end = SpecialBytes.next(special, from);
-                field = bytes[end] == '"' ? FieldNames.find(bytes, from, end - from) : escapedField(from);
-                at = afterName(bytes, end);
-            }
-            int first = bytes[at];
-            if (first <= ' ') {
-                at = document.afterSpace(at);
-                first = bytes[at];
-            }
-            if (first == '"') {
-                int end = SpecialBytes.next(special, at + 1);
-                int quote = closingQuote(bytes, end);
-                tape.add(field, Tape.SCALAR, at + 1, quote == end ? quote : -quote);
-                at = quote + 1;
-            } else if (!isOpening(first)) {
-                int end = afterLiteral(bytes, at);
-                tape.add(field, first == 'n' ? Tape.NULL : Tape.SCALAR, at, end);
-                at = end;
-            } else if (field == FieldNames.UNKNOWN) {
-                at = skip(bytes, special, at, depth);
-            } else {
-                depth = deeper(depth);
-                objects = opened(objects, first);
-                tape.add(field, first == '{' ? Tape.OBJECT : Tape.ARRAY, 0, 0);
-                at = afterSpace(bytes, at + 1);
-                if (bytes[at] != closing(objects)) {
-                    continue;
-                }
-            }
-            for (int next; depth > 0 && (next = bytes[at++]) != ','; ) {
-                if (next == closing(objects)) {
-                    objects >>>= 1;
-                    depth--;
-                    tape.add(Tape.NO_FIELD, Tape.CLOSE, 0, 0);
-                } else {
-                    at = document.afterSomeSpace(at - 1);
-                }
-            }
-        } while (depth > 0);
-        return at;
-    }
-
-    /** As {@link #record}, for an unknown field's object or array. Most of a large request is such. */
-    private int skip(byte[] bytes, byte[] special, int start, int outerDepth) {
-        int depth = outerDepth;
-        long objects = 0;
-        int at = start;
-        do {
-            if ((objects & 1) == 1) {
-                at = afterName(bytes, SpecialBytes.next(special, afterQuote(bytes, at)));
-            }
-            int first = bytes[at];
-            if (first <= ' ') {
-                at = document.afterSpace(at);
-                first = bytes[at];
-            }
-            if (first == '"') {
-                at = closingQuote(bytes, SpecialBytes.next(special, at + 1)) + 1;
-            } else if (!isOpening(first)) {
-                at = afterLiteral(bytes, at);
-            } else {
-                depth = deeper(depth);
-                objects = opened(objects, first);
-                at = afterSpace(bytes, at + 1);
-                if (bytes[at] != closing(objects)) {
-                    continue;
-                }
-            }
-            for (int next; depth > outerDepth && (next = bytes[at++]) != ','; ) {
-                if (next == closing(objects)) {
-                    objects >>>= 1;
-                    depth--;
-                } else {
-                    at = document.afterSomeSpace(at - 1);
-                }
-            }
-        } while (depth > outerDepth);
+        tape.eventCount = eventCount;
         return at;
     }
 
@@ -122,45 +115,17 @@ final class Parser {
         return bytes[at] > ' ' ? at : document.afterSpace(at);
     }
 
-    private int afterQuote(byte[] bytes, int at) {
-        return bytes[at] == '"' ? at + 1 : document.after('"', at);
-    }
-
-    /** From the first special byte inside a string. */
-    private int closingQuote(byte[] bytes, int at) {
-        return bytes[at] == '"' ? at : document.closingQuote(at);
-    }
-
-    /** From the first special byte inside a name, past its colon. */
-    private int afterName(byte[] bytes, int at) {
-        boolean usual = (short) Words.whole(bytes, at) == ('"' | ':' << Byte.SIZE);
-        return usual ? at + 2 : document.after(':', closingQuote(bytes, at) + 1);
-    }
-
-    private int afterLiteral(byte[] bytes, int at) {
-        long word = Words.whole(bytes, at);
-        int digits = Words.leadingDigits(word);
-        int next = (byte) (word >>> (Byte.SIZE * digits));
-        return (next == ',' || next == '}') && (digits == 1 || (digits > 1 && (byte) word != '0'))
-                ? at + digits
-                : document.afterLiteral(at);
-    }
-
-    private int escapedField(int from) {
-        escapes.decode(document.bytes, from, document.closingQuote(from), name);
+    private int escapedField(int start) {
+        escapes.decode(document.bytes, start, document.closingQuote(start), name);
         return FieldNames.find(name.bytes(), name.offset(), name.length());
     }
 
-    // Bit 5 is all that tells a brace from a bracket.
-
-    private static boolean isOpening(int character) {
-        return (character | 1 << 5) == '{';
+    /** 1 or 0, without a branch. */
+    private static int isBelow(int value, int limit) {
+        return (value - limit) >>> 31;
     }
 
-    private static long opened(long objects, int opening) {
-        return objects << 1 | (opening >> 5 & 1);
-    }
-
+    /** A brace is a bracket with bit 5 set. */
     private static int closing(long objects) {
         return ']' | ((int) objects & 1) << 5;
     }

@@ -46,7 +46,7 @@ public final class NativeSlot extends Slot {
             return;
         }
         try {
-            if (!embedded.openObject(json.bytes(), json.offset(), json.length())) {
+            if (!embedded.openObject(json.bytes(), json.offset(), json.length(), 0)) {
                 return;
             }
             boolean outer = embedded.beginPart();

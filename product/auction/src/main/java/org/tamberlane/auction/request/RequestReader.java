@@ -14,12 +14,16 @@ public final class RequestReader {
         return request;
     }
 
-    /** Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}. */
-    public void read(byte[] bytes, int offset, int length) {
+    /**
+     * Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}.
+     *
+     * @param sender any number that is the same for one exchange's requests, which are then read sooner
+     */
+    public void read(byte[] bytes, int offset, int length, int sender) {
         if (length > Limits.BODY_BYTES) {
             throw new MalformedRequest("the body is longer than " + Limits.BODY_BYTES + " bytes");
         }
-        if (!body.openObject(bytes, offset, length)) {
+        if (!body.openObject(bytes, offset, length, sender)) {
             throw new MalformedRequest("the body is not a JSON object");
         }
         request.read(body, embedded);

@@ -32,8 +32,11 @@ public final class CursorComparison {
                     .build())
             .build();
 
-    /** Has read every earlier document, broken ones too, and so has their remains in its buffers. */
-    private static final JsonCursor EXPERIENCED = new JsonCursor();
+    /** Has read every earlier document, broken ones too, and so recognises phrases that a new cursor must parse. */
+    private static final JsonCursor EXPERIENCED = new JsonCursor(Integer.MAX_VALUE);
+
+    /** Learns little, so that the parser takes over at all kinds of place. */
+    private static final JsonCursor SLOW_LEARNER = new JsonCursor(3);
 
     private CursorComparison() {}
 
@@ -48,7 +51,9 @@ public final class CursorComparison {
         Arrays.fill(padded, (byte) '"');
         System.arraycopy(document, 0, padded, 3, document.length);
         for (List<String> seen : List.of(
-                byCursor(new JsonCursor(), document, 0, document.length),
+                byCursor(new JsonCursor(0), document, 0, document.length),
+                byCursor(new JsonCursor(1 + document.length % 16), document, 0, document.length),
+                byCursor(SLOW_LEARNER, document, 0, document.length),
                 byCursor(EXPERIENCED, padded, 3, document.length),
                 byCursor(EXPERIENCED, document, 0, document.length))) {
             if (!seen.equals(expected)) {

@@ -3,13 +3,16 @@ package org.tamberlane.auction.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the cursor to Jackson on the documents that are hardest for it. */
+/** Holds the cursor to Jackson. What it has learned from earlier documents must never change what it makes of the next. */
 class JsonCursorTest {
     private static final List<String> NAMES = List.of(
             "id",
@@ -21,7 +24,8 @@ class JsonCursorTest {
             "\\u0062\\u0069\\u0064floor",
             "id\\u0000",
             "private_auction",
-            "private_auctions");
+            "private_auctions",
+            "a_name_too_long_for_the_head_of_a_phrase");
     private static final List<String> SCALARS = List.of(
             "0", "7", "123456789", "0.5", "-1", "2E+3", "true", "false", "null", "\"\"", "\"a\\\"b\"", "\"},{\\\\\"");
     private static final String STRAY = "{}[],:\"\\ 0;?e.-n\0";
@@ -80,11 +84,46 @@ class JsonCursorTest {
     }
 
     @Test
+    void startsAgainWhenFullInTheMiddleOfADocument() {
+        String members = IntStream.range(0, 3 * Phrasebook.MAX_PHRASES)
+                .mapToObj(i -> "\"n" + i + "\":1,")
+                .collect(Collectors.joining());
+        byte[] document = ("{" + members + "\"id\":\"last\"}").getBytes(UTF_8);
+
+        assertThat(CursorComparison.check(document)).isTrue();
+        assertThat(CursorComparison.scalars(document)).containsExactly("last");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"w", "a_name_too_long_for_the_head_of_a_phrase"})
+    void recognisesAPhraseWhateverNumberFollowsIt(String name) {
+        var document = new Document();
+        var tape = new Tape();
+        var phrasebook = new Phrasebook(document, tape, new Parser(document, tape), 1);
+        byte[] first = member(name);
+        document.load(first, 0, first.length);
+        tape.clear(document.bytes.length);
+        Phrase start = phrasebook.start(0);
+
+        Phrase learned = phrasebook.learn(start, 0);
+
+        assertThat(start.usualFollower(padded("{\"" + name + "\":728}"), 0))
+                .isNotNull()
+                .isSameAs(learned);
+        assertThat(start.usualFollower(padded("{\"" + name + "\":\"1\"}"), 0)).isNull();
+        assertThat(phrasebook.learn(start, 0)).as("past its ration").isNull();
+    }
+
+    @Test
     void readsTheDensestDocumentsAtEveryLengthAroundItsBuffersSize() {
-        for (int count = 2_020; count < 2_060; count++) {
+        for (int count = 1_960; count < 2_060; count++) {
             assertThat(isJson("[" + "1,".repeat(count) + "1]")).isTrue();
             assertThat(isJson("[" + "1,".repeat(count) + "\"")).isFalse();
         }
+    }
+
+    private static byte[] padded(String json) {
+        return Arrays.copyOf(json.getBytes(UTF_8), Phrase.MAX_BYTES);
     }
 
     private static byte[] member(String name) {

@@ -45,7 +45,11 @@ public final class BidEndpoint {
     private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
+            return auctioneer.read(
+                    body.array(),
+                    body.arrayOffset() + body.position(),
+                    body.remaining(),
+                    exchange.name().hashCode());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;
