@@ -28,10 +28,6 @@ public final class LedgerRun {
     private static final int BROKERS = 8;
     private static final int MOST_WAITING = 400_000;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final String CAMPAIGN = """
-            {"id": "campaign-%d", "advertiser": "advertiser-%d", "daily_budget": "2000000", "bid_cpm": "%d.%02d", "pacing": "asap", \
-            "creatives": [{"id": "banner-0", "type": "banner", "sizes": ["300x250"], "markup": "m", "domain": "a.example"}]}
-            """;
 
     /** The notices are those of a second. */
     public record Load(int shards, int campaigns, int wins, int losses) {}
@@ -65,9 +61,8 @@ public final class LedgerRun {
                 .filter(node -> !node.role().equals("ledger"))
                 .forEach(node -> rig.cluster().kill(node.name()));
         console.step("Loading %,d campaigns", load.campaigns);
-        String campaigns = IntStream.range(0, load.campaigns)
-                .mapToObj(number -> CAMPAIGN.formatted(number, number / 20, 1 + number % 7, number * 37 % 100))
-                .collect(Collectors.joining());
+        String campaigns =
+                IntStream.range(0, load.campaigns).mapToObj(LedgerRun::campaign).collect(Collectors.joining());
         rig.admin().write("POST", "/v1/campaigns", campaigns);
         List<String> leaders = new ArrayList<>();
         while (leaders.size() < load.shards) {
@@ -92,6 +87,13 @@ public final class LedgerRun {
                 wins,
                 acknowledged.wins().sum());
         return exact;
+    }
+
+    private static String campaign(int number) {
+        return """
+            {"id": "campaign-%d", "advertiser": "advertiser-%d", "daily_budget": "2000000", "bid_cpm": "%d.%02d", "pacing": "asap", \
+            "creatives": [{"id": "banner-0", "type": "banner", "sizes": ["300x250"], "markup": "m", "domain": "a.example"}]}
+            """.formatted(number, number / 20, 1 + number % 7, number * 37 % 100);
     }
 
     private void startBrokers(List<String> leaders) {
