@@ -1,10 +1,13 @@
 package org.tamberlane.escrow.quorum;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message.Hold;
@@ -27,10 +30,23 @@ final class HoldBoard {
      */
     private static final long PATIENCE_NANOS = 800 * Terms.NANOS_PER_MILLI;
 
-    private record Entry(Hold hold, long firstNanos, long lastNanos) {}
+    private record Entry(Hold hold, long firstNanos, long lastNanos) {
+        Place place() {
+            FeedPosition settledAt = hold.settledAt();
+            return new Place(
+                    settledAt == null || settledAt.stampMillis() > 0 ? Long.MAX_VALUE : settledAt.listing(), hold.id());
+        }
+    }
+
+    /** A hold can't concern a broker that has this listing. */
+    private record Place(long listing, long id) {}
 
     /** The one heard longest ago is first. */
     private final SequencedMap<Long, Entry> entryById = new LinkedHashMap<>();
+
+    /** So that a vote visits the few holds that its broker may lack, and not the thousands of a stream of edits. */
+    private final NavigableMap<Place, Entry> entryByPlace =
+            new TreeMap<>(Comparator.comparingLong(Place::listing).thenComparingLong(Place::id));
 
     private final Map<List<String>, Long> lastNanosByMembers = new LinkedHashMap<>();
     private final long startNanos;
@@ -43,11 +59,14 @@ final class HoldBoard {
     long note(Hold hold, long nowNanos) {
         forgetOld(nowNanos);
         Entry known = entryById.get(hold.id());
-        entryById.putLast(
-                hold.id(),
-                known == null
-                        ? new Entry(hold, nowNanos, nowNanos)
-                        : new Entry(known.hold.settledAt() == null ? hold : known.hold, known.firstNanos, nowNanos));
+        Entry entry = known == null
+                ? new Entry(hold, nowNanos, nowNanos)
+                : new Entry(known.hold.settledAt() == null ? hold : known.hold, known.firstNanos, nowNanos);
+        if (known != null) {
+            entryByPlace.remove(known.place());
+        }
+        entryById.putLast(hold.id(), entry);
+        entryByPlace.put(entry.place(), entry);
         return known == null ? nowNanos : known.firstNanos;
     }
 
@@ -56,7 +75,8 @@ final class HoldBoard {
         long permitNanos = PERMIT_NANOS;
         List<Integer> held = new ArrayList<>();
         int heldFrom = Hold.EVERY_CAMPAIGN;
-        for (Entry entry : entryById.values()) {
+        var reached = new Place(Math.min(query.applied().listing(), Long.MAX_VALUE - 1), Long.MAX_VALUE);
+        for (Entry entry : entryByPlace.tailMap(reached, false).values()) {
             Hold hold = entry.hold;
             FeedPosition settledAt = hold.settledAt();
             if (settledAt != null && query.applied().reaches(settledAt)) {
@@ -92,7 +112,7 @@ final class HoldBoard {
 
     private void forgetOld(long nowNanos) {
         while (!entryById.isEmpty() && nowNanos - entryById.firstEntry().getValue().lastNanos >= MEMORY_NANOS) {
-            entryById.pollFirstEntry();
+            entryByPlace.remove(entryById.pollFirstEntry().getValue().place());
         }
     }
 }
