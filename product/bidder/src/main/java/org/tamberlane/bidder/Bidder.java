@@ -98,6 +98,7 @@ final class Bidder implements Service {
     private boolean isLoaded() {
         if (uplink.isUpToDate() && campaigns.isIndexed()) {
             loaded = true;
+            campaigns.pace();
         }
         return loaded;
     }

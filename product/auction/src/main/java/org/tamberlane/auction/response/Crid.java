@@ -15,7 +15,7 @@ import org.tamberlane.campaign.Creative;
 final class Crid {
     private static final int DIGEST_BYTES = 8;
 
-    private final StringBuilder text = new StringBuilder(1024);
+    private final MessageDigest digest = sha256();
 
     private Crid() {}
 
@@ -33,12 +33,12 @@ final class Crid {
                 ad.assets().forEach(crid::add);
             }
         }
-        return creative.id() + "-" + HexFormat.of().formatHex(crid.digest(), 0, DIGEST_BYTES);
+        return creative.id() + "-" + HexFormat.of().formatHex(crid.digest.digest(), 0, DIGEST_BYTES);
     }
 
-    private byte[] digest() {
+    private static MessageDigest sha256() {
         try {
-            return MessageDigest.getInstance("SHA-256").digest(text.toString().getBytes(UTF_8));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }
@@ -62,9 +62,9 @@ final class Crid {
             if (part instanceof List<?> list) {
                 add(list.toArray());
             } else {
-                text.append(part);
+                digest.update(String.valueOf(part).getBytes(UTF_8));
             }
-            text.append('\0');
+            digest.update((byte) 0);
         }
         return this;
     }

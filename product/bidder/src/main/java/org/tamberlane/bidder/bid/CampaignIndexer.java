@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +32,12 @@ public final class CampaignIndexer {
     private static final long QUIET_MILLIS = 1_000;
 
     /** So long a run of definitions keeps new prices, and smaller definitions, waiting. */
-    private static final long RUN_NANOS = 40_000_000;
+    private static final long RUN_NANOS = 20_000_000;
+
+    /** A run also keeps the collector busy, so a bulk edit at full speed would take processors from the requests. */
+    private static final int REST_PER_RUN = 2;
+
+    private static final long REST_STEP_NANOS = 10_000_000;
 
     private static final int SMALL_BYTES = 16 << 10;
 
@@ -46,6 +52,7 @@ public final class CampaignIndexer {
     private final SequencedMap<Integer, Pending> smallBySlot = new LinkedHashMap<>();
     private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
     private volatile boolean indexing;
+    private volatile boolean paced;
     private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
 
     /** Indexes are built on {@code indexer}, so that a bulk edit holds up neither requests nor renewals. */
@@ -97,6 +104,11 @@ public final class CampaignIndexer {
         }
     }
 
+    /** From now on, definitions get only a share of the indexing thread's time. Call it once requests may come. */
+    public void pace() {
+        paced = true;
+    }
+
     FundedSlots funded() {
         return funded;
     }
@@ -127,9 +139,17 @@ public final class CampaignIndexer {
     }
 
     private void indexPending() {
+        long restUntilNanos = System.nanoTime();
         while (hasWork()) {
             reprice();
-            indexSome();
+            long startNanos = System.nanoTime();
+            if (paced && restUntilNanos - startNanos > 0) {
+                LockSupport.parkNanos(Math.min(REST_STEP_NANOS, restUntilNanos - startNanos));
+            } else {
+                indexSome();
+                long endNanos = System.nanoTime();
+                restUntilNanos = endNanos + REST_PER_RUN * (endNanos - startNanos);
+            }
         }
         long run = finishedRuns.incrementAndGet();
         afterQuiet.execute(() -> tidyIfLatest(run));

@@ -8,6 +8,7 @@ final class Prices {
     /** For so long the index may go on bidding at an old price. An edit's 2 s have that much to spare. */
     private static final long GRACE_NANOS = 150_000_000;
 
+    private static final long NEVER_NANOS = Long.MAX_VALUE / 2;
     private static final long UNKNOWN = 0;
 
     /** Changes for the index. */
@@ -18,8 +19,10 @@ final class Prices {
     private long[] listed = {};
     private long[] indexed = {};
     private long changedNanos;
-    private volatile long dueNanos;
-    private volatile boolean behind;
+    private boolean behind;
+
+    /** Far ahead while no price waits, so that a bid takes the same branch whether or not one does. */
+    private volatile long dueNanos = System.nanoTime() + NEVER_NANOS;
 
     /** Says whether the price is new. */
     synchronized boolean list(int slot, long cpmNanoUsd) {
@@ -72,13 +75,13 @@ final class Prices {
         for (int i = 0; i < batch.slots.length; i++) {
             indexed[batch.slots[i]] = batch.cpmNanoUsd[i];
         }
-        dueNanos = changedNanos + GRACE_NANOS;
         behind = !changed.isEmpty();
+        dueNanos = changedNanos + (behind ? GRACE_NANOS : NEVER_NANOS);
     }
 
     /** Whether the slot must not bid, as its new price is overdue in the index. It takes no lock unless some price is. */
     boolean isOverdue(int slot, long nowNanos) {
-        if (!behind || nowNanos - dueNanos < 0) {
+        if (nowNanos - dueNanos < 0) {
             return false;
         }
         synchronized (this) {
