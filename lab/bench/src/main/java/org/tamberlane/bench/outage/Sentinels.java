@@ -38,7 +38,7 @@ public final class Sentinels {
                 .orElseThrow();
     }
 
-    private static String line(String id, String size) {
+    static String line(String id, String size) {
         return """
                 {"id": "%s", "advertiser": "sentinels", "daily_budget": "%d", "bid_cpm": "%d", "pacing": "asap", \
                 "creatives": [{"id": "c", "type": "banner", "sizes": ["%s"], "markup": "<p>sentinel</p>", \

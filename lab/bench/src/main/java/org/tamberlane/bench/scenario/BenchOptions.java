@@ -31,6 +31,7 @@ public final class BenchOptions {
         SCENARIOS.put("capacity", new LatencyCurve());
         SCENARIOS.put("latency", new Latency());
         SCENARIOS.put("step", new LoadStep());
+        SCENARIOS.put("failover", new Failover());
         SCENARIOS.put("overload", new Overload());
         SCENARIOS.put("overload-limit", new OverloadLimit());
         SCENARIOS.put("leader-kill", new LeaderLoss(Fault.Kind.KILL));

@@ -28,11 +28,13 @@ final class LoadStep implements Scenario {
                 phase(0.6 * capacity, STEP_SECOND),
                 phase(0.9 * capacity, seconds).withNewConnections(NEW_CONNECTIONS));
         console.step("Stepping from 60%% to 90%% of %,.0f requests a second", capacity);
-        double shedBefore = shed(bench);
+        List<ClusterFile.Node> bidder =
+                bench.rig().cluster().file().withRole("bidder").subList(0, 1);
+        double shedBefore = Metrics.shed(bidder);
         Trial trial = bench.play(bench.briefPlan(bench.oneBidder(), phases));
         Tally before = trial.series().between(SETTLING_SECONDS, STEP_SECOND);
         Tally after = trial.series().between(STEP_SECOND, end);
-        double shedShare = (shed(bench) - shedBefore) / after.get(REQUESTS);
+        double shedShare = (Metrics.shed(bidder) - shedBefore) / after.get(REQUESTS);
         FloorRun floor = FloorRun.play(
                 bench, bench.oneBidder(), 0.9 * capacity, bench.options().connections + NEW_CONNECTIONS, after);
         return Findings.of(trial, STEP_SECOND, end, _ -> {
@@ -54,13 +56,5 @@ final class LoadStep implements Scenario {
             console.keep("shed", shedShare);
             Figures.printWorstSecond(trial, SETTLING_SECONDS, end, 15, console);
         });
-    }
-
-    /** The requests that the bidder has declined for want of time. */
-    private static double shed(Bench bench) throws IOException {
-        ClusterFile.Node bidder =
-                bench.rig().cluster().file().withRole("bidder").getFirst();
-        String noBids = "tamberlane_bidder_no_bids_total";
-        return Metrics.sum(bidder, noBids, "reason=\"overload\"") + Metrics.sum(bidder, noBids, "reason=\"deadline\"");
     }
 }
