@@ -16,7 +16,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -37,7 +36,6 @@ public final class Links implements AutoCloseable {
 
     private final SslContext serverTls;
     private final SslContext clientTls;
-    private final Turns turns = new Turns();
     private final EventLoopGroup loop;
 
     public Links(NodeCertificate certificate) {
@@ -52,10 +50,7 @@ public final class Links implements AutoCloseable {
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserError("tls: " + e.getMessage(), e);
         }
-        loop = new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory("links", true),
-                NioIoHandler.newFactory(SelectorProvider.provider(), () -> turns));
+        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("links", true), NioIoHandler.newFactory());
     }
 
     private static SslContext finish(SslContextBuilder builder, TrustManager peers) throws SSLException {
@@ -97,11 +92,10 @@ public final class Links implements AutoCloseable {
         return dialer;
     }
 
-    private ChannelInitializer<Channel> initializer(SslContext tls, LinkListener listener) {
+    private static ChannelInitializer<Channel> initializer(SslContext tls, LinkListener listener) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                turns.count(channel);
                 FramedLink.install(channel, tls, listener);
             }
         };
