@@ -45,6 +45,7 @@ final class EntryFlow {
     private long winsWaiting;
     private boolean leftWork;
     private long lastEntryNanos;
+    private long tickedNanos;
 
     EntryFlow(long nowNanos) {
         electedNanos = nowNanos;
@@ -94,6 +95,7 @@ final class EntryFlow {
 
     /** Call it before any question. */
     void tick(long nowNanos) {
+        tickedNanos = nowNanos;
         for (Entry entry : completed) {
             noticesInFlight -= entry.notices;
             window.answered(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
@@ -102,8 +104,10 @@ final class EntryFlow {
     }
 
     private int room(int mostInFlight) {
-        return Math.min(
-                mostInFlight - noticesInFlight, Math.min(window.size() / ENTRIES_PER_WINDOW, MOST_NOTICES_PER_ENTRY));
+        // An entry after a longer gap takes the shares of those that could have come meanwhile.
+        long gaps = Math.clamp((tickedNanos - lastEntryNanos) / SHORTEST_GAP_NANOS, 1, ENTRIES_PER_WINDOW);
+        int share = (int) (gaps * window.size() / ENTRIES_PER_WINDOW);
+        return Math.min(mostInFlight - noticesInFlight, Math.min(share, MOST_NOTICES_PER_ENTRY));
     }
 
     private boolean isNew(long nowNanos) {
