@@ -154,6 +154,36 @@ class BlockListTest {
                 .isEqualTo("UNREADABLE_RESTRICTION");
     }
 
+    @Test
+    void aRequestThatIsTooMuchToReadGetsNoBidAndSpoilsNoOther() {
+        Market market = Market.withCreative(BANNER);
+        for (String fields : List.of(
+                "'badv':[" + "'a.example',".repeat(40_000) + "'b.example']",
+                "'badv':['" + "\ufdfa".repeat(2_000) + "']",
+                "'pmp':{'deals':[{'id':'d','wadomain':[" + "'bücher.example',".repeat(1_000) + "'b.example']}]}",
+                "'site':{" + "'page':'a.example',".repeat(100) + "'id':1}",
+                "'at':1,".repeat(70_000) + "'at':1")) {
+            assertThat(market.answer(BANNER_IMP, fields)).isEqualTo("UNREADABLE_RESTRICTION");
+            assertThat(market.bids(BANNER_IMP, "")).isTrue();
+        }
+    }
+
+    @Test
+    void hundredsOfStorePagesInBappAreRead() {
+        String others = "'https://play.google.com/store/apps/details?id=com.example.other',".repeat(300);
+        Market market = Market.withCreative(BANNER + ",'app_bundle':'12345'");
+
+        assertThat(market.bids(BANNER_IMP, "'bapp':[" + others + "'1']")).isTrue();
+        assertThat(market.answer(BANNER_IMP, "'bapp':[" + others + "'https://apps.apple.com/us/app/id12345']"))
+                .isEqualTo("NO_FUNDED_MATCH");
+    }
+
+    @Test
+    void aHostThatExpandsPastAnyDomainsLengthIsNoName() {
+        assertThat(Market.withCreative(BANNER).bids(BANNER_IMP, "'site':{'page':'" + "%E3%8C%96".repeat(220) + "'}"))
+                .isTrue();
+    }
+
     private static Market advertising(String domain) {
         String json = """
                 {'id':'c','advertiser':'a','daily_budget':1,'bid_cpm':1,'creatives':[{'id':'cr','domain':'%s',%s}]}""".formatted(domain, BANNER);

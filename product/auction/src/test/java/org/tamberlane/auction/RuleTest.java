@@ -29,8 +29,8 @@ class RuleTest {
             'bcat':['IAB7-3','IAB17']           | 'categories':['IAB7-39']              | c
             'bcat':['IAB1']                     | 'categories':['IAB17-3']              | c
             'bcat':['IAB7']                     |                                       | NO_FUNDED_MATCH
-            'bcat':['211'],'cattax':6           | 'categories':['IAB7']                 | NO_FUNDED_MATCH
-            'bcat':['211'],'cattax':6           | 'categories':['3'],'category_taxonomy':6 | NO_FUNDED_MATCH
+            'bcat':['211'],'cattax':6           | 'categories':['IAB7']                 | UNREADABLE_RESTRICTION
+            'bcat':['211'],'cattax':6           | 'categories':['3'],'category_taxonomy':6 | UNREADABLE_RESTRICTION
             'cattax':6                          | 'categories':['IAB7']                 | c
             'acat':['IAB7']                     | 'categories':['IAB7-39']              | c
             'acat':['IAB7']                     | 'categories':['IAB7-39','IAB8']       | NO_FUNDED_MATCH

@@ -22,6 +22,12 @@ public final class JsonValues {
     private long openLists;
     private boolean doubt;
 
+    public final Effort effort;
+
+    public JsonValues(Effort effort) {
+        this.effort = effort;
+    }
+
     /** Returns false if the document does not start as an object, and throws {@link MalformedRequest} if it is broken. */
     public boolean openObject(byte[] bytes, int offset, int length, int sender) {
         openLists = 0;
@@ -90,6 +96,7 @@ public final class JsonValues {
     }
 
     public @Nullable Field nextField() {
+        effort.spend(1);
         Field field = cursor.nextField();
         while (field != null && cursor.shape() == Tape.NULL) {
             cursor.skip();
@@ -109,6 +116,7 @@ public final class JsonValues {
     }
 
     public boolean nextItem() {
+        effort.spend(1);
         long state = openLists & 3;
         if (state == BEFORE_LONE_VALUE) {
             openLists += AFTER_LONE_VALUE - BEFORE_LONE_VALUE;
@@ -127,7 +135,9 @@ public final class JsonValues {
     /** Empty if absent. Valid until the next read. */
     public Text text() {
         if (atScalar()) {
-            return cursor.scalar();
+            Text text = cursor.scalar();
+            effort.spend(text.length() / Long.BYTES);
+            return text;
         }
         doubt = true;
         cursor.skip();

@@ -5,7 +5,6 @@ import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.json.Words;
@@ -40,8 +39,11 @@ public enum Kind {
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;
 
+    /** No more than this is parsed of a page or of a lone name. */
+    public static final int MAX_UNTIDY_BYTES = 2048;
+
     private static final int NOT_PLAIN = -1;
-    private static final int MAX_UNTIDY_BYTES = 2048;
+
     private static final long HTTPS = Text.of("https://").word(0);
     private static final long HTTP = Text.of("http://").word(0);
     private static final long WWW = Text.of("www.").word(0);
@@ -59,7 +61,7 @@ public enum Kind {
         int from = start(value);
         int to = end(value, from);
         if (to == NOT_PLAIN) {
-            String host = PropertyNames.host(value.toString());
+            String host = PropertyNames.host(untidyStart(value));
             Text name = Text.of(host.isEmpty() ? value.toString().strip() : host);
             return hash(name, host.isEmpty() ? start(name) : 0, name.length());
         }
@@ -90,8 +92,8 @@ public enum Kind {
     public boolean addUntidy(Text entry, KeySet keys, @Nullable KeySet parents) {
         String text = entry.toString();
         Reading reading = read(text);
-        for (String value : reading.values()) {
-            Text name = Text.of(value);
+        for (int i = 0; i < reading.values().size(); i++) {
+            Text name = Text.of(reading.values().get(i));
             addListed(name, start(name), name.length(), keys, parents);
         }
         return reading.fault() == null || !text.contains("*");
@@ -111,18 +113,40 @@ public enum Kind {
 
     /** Adds a category or domain and those above it: IAB7 for IAB7-39, example.com for news.example.com. */
     public void addWithParents(Text value, KeySet keys) {
+        if (!addPlainWithParents(value, keys)) {
+            String text = untidyStart(value);
+            String host = this == PROPERTY ? PropertyNames.host(text) : "";
+            for (String each : host.isEmpty() ? read(text).values() : List.of(host)) {
+                addWithParents(each, keys);
+            }
+        }
+    }
+
+    /** False, with nothing added, unless it has the usual spelling. */
+    public boolean addPlainWithParents(Text value, KeySet keys) {
         int from = start(value);
         int to = end(value, from);
-        if (this == PROPERTY ? to != NOT_PLAIN : plainEnd(value, from) >= to && isPlainCode(value)) {
+        boolean plain = this == PROPERTY ? to != NOT_PLAIN : plainEnd(value, from) >= to && isPlainCode(value);
+        if (plain) {
             addWithParents(value, from, to, keys);
-            return;
         }
-        String text = new String(value.bytes(), value.offset(), Math.min(value.length(), MAX_UNTIDY_BYTES), UTF_8);
-        String host = this == PROPERTY ? PropertyNames.host(text) : "";
-        for (String each : host.isEmpty() ? read(text).values() : List.of(host)) {
-            Text name = Text.of(each);
-            addWithParents(name, start(name), name.length(), keys);
-        }
+        return plain;
+    }
+
+    /** For a name that has been read already. */
+    void addWithParents(String name, KeySet keys) {
+        Text text = Text.of(name);
+        addWithParents(text, start(text), text.length(), keys);
+    }
+
+    /** As much as is parsed of a value that has not the usual spelling. */
+    static String untidyStart(Text value) {
+        return new String(value.bytes(), value.offset(), Math.min(value.length(), MAX_UNTIDY_BYTES), UTF_8);
+    }
+
+    /** Whether {@link #key} has to parse it. */
+    public boolean needsParsing(Text value) {
+        return end(value, start(value)) == NOT_PLAIN;
     }
 
     private void addWithParents(Text value, int from, int to, KeySet keys) {
@@ -140,10 +164,6 @@ public enum Kind {
                 dot = value.find('.', dot + 1)) {
             keys.add(hash(value, dot + 1, to));
         }
-    }
-
-    boolean isPlain(Text value) {
-        return end(value, start(value)) != NOT_PLAIN;
     }
 
     int start(Text value) {
@@ -217,7 +237,12 @@ public enum Kind {
             return key;
         }
         Text part = new Text().view(value.bytes(), value.offset() + from, to - from);
-        Text lowerCase = Text.of(part.toString().toLowerCase(Locale.ROOT));
+        // Letter by letter, since String.toLowerCase takes quadratic time on some text.
+        var folded = new StringBuilder();
+        part.toString()
+                .codePoints()
+                .forEach(letter -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter))));
+        Text lowerCase = Text.of(folded.toString());
         return hash(lowerCase.bytes(), 0, lowerCase.length(), false);
     }
 

@@ -1,36 +1,43 @@
 package org.tamberlane.auction.key;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.json.Words;
 import org.tamberlane.campaign.meaning.PageCopies;
 import org.tamberlane.campaign.meaning.PropertyNames;
 
 /** The names under which a site may be blocked. */
 public final class Sites {
-    private static final LongOpenHashSet COPYING_DOMAINS =
-            LongOpenHashSet.toSet(PageCopies.DOMAINS.stream().mapToLong(Kind.PROPERTY::key));
+    private static final long[] COPYING_DOMAINS =
+            PageCopies.DOMAINS.stream().mapToLong(Kind.PROPERTY::key).sorted().toArray();
+    private static final Text[] COPYING_STARTS =
+            PageCopies.HOST_STARTS.stream().map(Text::of).toArray(Text[]::new);
 
-    private Sites() {}
+    private final KeySet own = new KeySet();
 
     /** Adds a page's host and parent domains, and those of any page that it copies. False if it hides which that is. */
-    public static boolean addBlockable(Text page, KeySet keys) {
-        int first = keys.size();
-        Kind.PROPERTY.addWithParents(page, keys);
-        boolean mayCopy = !Kind.PROPERTY.isPlain(page);
-        for (int i = first; i < keys.size(); i++) {
-            mayCopy |= COPYING_DOMAINS.contains(keys.get(i));
-        }
-        int host = Kind.PROPERTY.start(page);
-        for (int i = 0; i < PageCopies.HOST_STARTS.size(); i++) {
-            mayCopy |= page.hasAt(host, PageCopies.HOST_STARTS.get(i));
-        }
-        boolean named = true;
-        if (mayCopy) {
-            for (String original : PropertyNames.originals(page.toString())) {
-                Kind.PROPERTY.addWithParents(Text.of(original), keys);
-                named &= !original.isEmpty();
+    public boolean addBlockable(Text page, KeySet keys) {
+        own.clear();
+        if (Kind.PROPERTY.addPlainWithParents(page, own) && !mayBeCopy(page)) {
+            for (int i = 0; i < own.size(); i++) {
+                keys.add(own.get(i));
             }
+            return true;
         }
-        return named;
+        List<String> hosts = PropertyNames.hostsOfPage(Kind.untidyStart(page));
+        for (int i = 0; i < hosts.size(); i++) {
+            Kind.PROPERTY.addWithParents(hosts.get(i), keys);
+        }
+        return !hosts.contains("");
+    }
+
+    private boolean mayBeCopy(Text page) {
+        int host = Kind.PROPERTY.start(page);
+        long head = host < page.length() ? Words.lowerCase(page.word(host)) : 0;
+        boolean found = own.containsAny(COPYING_DOMAINS, 0, COPYING_DOMAINS.length);
+        for (Text start : COPYING_STARTS) {
+            found |= (int) head == (int) start.word(0); // Four letters are enough to rule out nearly all.
+        }
+        return found;
     }
 }

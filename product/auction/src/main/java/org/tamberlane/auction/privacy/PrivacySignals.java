@@ -74,6 +74,7 @@ public final class PrivacySignals {
     private void readString(JsonValues in, Text kept) {
         forbidden |= !in.atScalar();
         Text text = in.text();
+        in.effort.spend(text.length() / 2); // for decoding it later
         if (kept.isEmpty()) {
             kept.copy(text);
         } else {

@@ -59,9 +59,18 @@ public final class BidRequest {
                 default -> creativeLimits.read(field, in);
             }
         }
-        understood = in.endPart(outer) && !context.privacy.demandsDisclosure && context.quantity.understood;
+        understood = in.endPart(outer)
+                && !context.privacy.demandsDisclosure
+                && context.quantity.understood
+                && creativeLimits.canBeJudged();
         context.finish();
         checkIds();
+    }
+
+    /** For a request that is too much to read. */
+    void abandon() {
+        clear();
+        understood = false;
     }
 
     /** The deals and auction type that apply to the imp. */

@@ -15,12 +15,21 @@ final class CommonValues {
     static void readKeys(JsonValues in, Kind kind, KeySet keys) {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            Text value = in.text();
+            Text value = readName(in, kind);
             if (loneValue && value.find(',', 0) < value.length()) {
                 in.raiseDoubt(); // perhaps several values, of which a block list would then block none
             }
             keys.add(kind.key(value));
         }
+    }
+
+    /** Reads a value whose key is about to be made, and allows for any parsing that takes. */
+    static Text readName(JsonValues in, Kind kind) {
+        Text name = in.text();
+        if (kind == Kind.PROPERTY && kind.needsParsing(name)) {
+            in.effort.spendOnParsing(name, Kind.MAX_UNTIDY_BYTES);
+        }
+        return name;
     }
 
     static void readCodes(JsonValues in, KeySet codes) {

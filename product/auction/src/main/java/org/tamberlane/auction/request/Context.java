@@ -13,6 +13,9 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 
 /** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense counts as unknown. */
 public final class Context {
+    /** A page may have a hundred parent domains, or be a copy of a copy. */
+    private static final int PAGE_EFFORT = 1000;
+
     /** Of the site or app, or both if the request has both. */
     public final KeySet properties = new KeySet();
 
@@ -39,6 +42,7 @@ public final class Context {
     final Quantity quantity = new Quantity();
 
     private final PrivacyPolicy policy = new PrivacyPolicy(privacy);
+    private final Sites sites = new Sites();
     private final Place devicePlace = new Place();
     private final Place homePlace = new Place();
     private boolean onlyIabCategories;
@@ -123,14 +127,15 @@ public final class Context {
         for (Field field = in.firstField(); field != null; field = in.nextField()) {
             switch (field) {
                 case DOMAIN, PAGE -> {
-                    Text domain = in.text();
-                    hidesSite |= !Sites.addBlockable(domain, blockableProperties);
+                    in.effort.spend(PAGE_EFFORT);
+                    Text domain = CommonValues.readName(in, Kind.PROPERTY);
+                    hidesSite |= !sites.addBlockable(domain, blockableProperties);
                     if (field == Field.DOMAIN && !isApp) {
                         siteDomain = Kind.PROPERTY.key(domain);
                     }
                 }
                 case BUNDLE -> {
-                    long bundle = Kind.PROPERTY.key(in.text());
+                    long bundle = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
                     appBundle = isApp ? bundle : appBundle;
                     blockableProperties.add(bundle);
                 }
@@ -154,7 +159,11 @@ public final class Context {
     private void readCategories(JsonValues in) {
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             int before = categories.size();
-            Kind.CATEGORY.addWithParents(in.text(), categories);
+            Text category = in.text();
+            if (!Kind.CATEGORY.addPlainWithParents(category, categories)) {
+                in.effort.spendOnParsing(category, Kind.MAX_UNTIDY_BYTES);
+                Kind.CATEGORY.addWithParents(category, categories);
+            }
             categoryCount += Math.max(1, categories.size() - before);
             Limits.checkTargetedValues(categoryCount);
         }

@@ -20,14 +20,8 @@ public final class CreativeLimits {
     public final KeySet allowedLanguages = new KeySet();
     public int categoryTaxonomy;
 
-    /** Whether {@code bcat} has only {@link IabCodes}. */
-    public boolean blocksOnlyIabCodes;
-
-    private int untidyBytes;
-
     void clear() {
-        untidyBytes = 0;
-        blocksOnlyIabCodes = true;
+
         blockedCategories.clear();
         parentsOfBlockedCategories.clear();
         allowedCategories.clear();
@@ -37,12 +31,15 @@ public final class CreativeLimits {
         categoryTaxonomy = CONTENT_TAXONOMY_1;
     }
 
+    /** False if {@code bcat} has anything but {@link IabCodes}. */
+    boolean canBeJudged() {
+        return blockedCategories.isEmpty()
+                || (categoryTaxonomy == CONTENT_TAXONOMY_1 && IabCodes.areAll(blockedCategories));
+    }
+
     void read(Field field, JsonValues in) {
         switch (field) {
-            case BCAT -> {
-                readList(in, Kind.CATEGORY, blockedCategories, parentsOfBlockedCategories);
-                blocksOnlyIabCodes = IabCodes.areAll(blockedCategories);
-            }
+            case BCAT -> readList(in, Kind.CATEGORY, blockedCategories, parentsOfBlockedCategories);
             case ACAT -> readList(in, Kind.CATEGORY, allowedCategories, null);
             case CATTAX -> categoryTaxonomy = Math.max(in.integer(0), CONTENT_TAXONOMY_1);
             case BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
@@ -60,10 +57,8 @@ public final class CreativeLimits {
             if (kind.addPlain(entry, keys, parents)) {
                 continue;
             }
-            untidyBytes += entry.length();
-            if (untidyBytes > Limits.UNTIDY_LIST_BYTES
-                    || !kind.addUntidy(entry, keys, parents)
-                    || (loneValue && entry.find(',', 0) < entry.length())) {
+            in.effort.spendOnParsing(entry, Integer.MAX_VALUE);
+            if (!kind.addUntidy(entry, keys, parents) || (loneValue && entry.find(',', 0) < entry.length())) {
                 in.raiseDoubt();
             }
         }

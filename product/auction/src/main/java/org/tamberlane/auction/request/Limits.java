@@ -16,8 +16,8 @@ public final class Limits {
     /** Of user segments, and of content categories with their parents.  */
     public static final int TARGETED_VALUES = 5000;
 
-    /** Of the entries in a request's lists that need parsing, which is far slower than hashing. */
-    static final int UNTIDY_LIST_BYTES = 16_384;
+    /** Of reading, in units of {@link org.tamberlane.auction.json.Effort}: about 2 ms. Past it a request gets no bid, but is not refused. */
+    static final int EFFORT = 60_000;
 
     private Limits() {}
 

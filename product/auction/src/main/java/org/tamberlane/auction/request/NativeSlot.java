@@ -10,6 +10,7 @@ import org.tamberlane.auction.key.KeySet;
 public final class NativeSlot extends Slot {
     private static final int IMPRESSION_EVENT = 1;
     private static final int PIXEL_METHOD = 1;
+    private static final int EMBEDDED_EFFORT = 20;
 
     public final Pool<WantedAsset> assets = new Pool<>(WantedAsset::new, Limits.OBJECTS_PER_LIST, "native assets");
 
@@ -45,6 +46,7 @@ public final class NativeSlot extends Slot {
         if (json.isEmpty()) {
             return;
         }
+        in.effort.spend(EMBEDDED_EFFORT);
         try {
             if (!embedded.openObject(json.bytes(), json.offset(), json.length(), 0)) {
                 return;

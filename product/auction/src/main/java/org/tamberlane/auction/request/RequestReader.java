@@ -1,13 +1,15 @@
 package org.tamberlane.auction.request;
 
+import org.tamberlane.auction.json.Effort;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.MalformedRequest;
 
 /** Reads bodies into one reused {@link BidRequest}. Belongs to one thread. */
 public final class RequestReader {
     private final BidRequest request = new BidRequest();
-    private final JsonValues body = new JsonValues();
-    private final JsonValues embedded = new JsonValues();
+    private final Effort effort = new Effort();
+    private final JsonValues body = new JsonValues(effort);
+    private final JsonValues embedded = new JsonValues(effort);
 
     /** What was last read. It does not refer to the body's bytes. */
     public BidRequest request() {
@@ -26,6 +28,11 @@ public final class RequestReader {
         if (!body.openObject(bytes, offset, length, sender)) {
             throw new MalformedRequest("the body is not a JSON object");
         }
-        request.read(body, embedded);
+        effort.allow(Limits.EFFORT);
+        try {
+            request.read(body, embedded);
+        } catch (Effort.Exhausted e) {
+            request.abandon();
+        }
     }
 }

@@ -192,8 +192,6 @@ final class Ad {
             }
         }
         // An ad that states no category could be in any.
-        return limits.blocksOnlyIabCodes
-                && limits.categoryTaxonomy == Clauses.operand(words[clause])
-                && end > clause + 1;
+        return limits.categoryTaxonomy == Clauses.operand(words[clause]) && end > clause + 1;
     }
 }

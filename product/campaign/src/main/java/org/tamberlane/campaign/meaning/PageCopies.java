@@ -9,50 +9,53 @@ import org.jspecify.annotations.Nullable;
 /** Knows the services that show another site's page at an address of their own: AMP caches, translators and archives. */
 public final class PageCopies {
     /** Every such service's host starts with one of these, once {@code www.} is gone, or lies in one of the domains. */
-    public static final List<String> HOST_STARTS = List.of("google.", "bing.", "translate.google.");
+    public static final List<String> HOST_STARTS =
+            List.of("google.", "bing.", "translate.google.", "web.archive.", "webcache.");
 
-    public static final List<String> DOMAINS = List.of(
-            "ampproject.org",
-            "ampproject.net",
-            "bing-amp.com",
-            "amp.cloudflare.com",
-            "translate.goog",
-            "web.archive.org",
-            "webcache.googleusercontent.com");
+    public static final List<String> DOMAINS =
+            List.of("ampproject.org", "ampproject.net", "bing-amp.com", "amp.cloudflare.com", "translate.goog");
 
-    /** Its first label spells the site, with a dash for each dot and two for each dash, or is a hash. */
-    private static final Pattern CACHE_HOST = Pattern.compile(
-            "(?:([\\w-]+)\\.)?(?:cdn\\.ampproject\\.org|bing-amp\\.com|amp\\.cloudflare\\.com|translate\\.goog)");
+    /** The label before one of these spells the site, with a dash for each dot and two for each dash, or is a hash. */
+    private static final List<String> CACHES =
+            List.of("cdn.ampproject.org", "bing-amp.com", "amp.cloudflare.com", "translate.goog");
 
-    private static final Pattern CACHE_PATH =
-            Pattern.compile("/(?:[cvir]|wp|ii(?:/w\\d+)?)/(?:s/)?(.+)", Pattern.DOTALL);
+    /** An AMP cache's path starts with the kind of content, and may go on to an image's width and an {@code s} for HTTPS. */
+    private static final Pattern CACHE_PATH = Pattern.compile("/(?:[cvir]|wp|ii(?:/w\\d+)?)/(?:s/)?(?=.)");
 
-    private static final Pattern ORIGINAL_IN_ADDRESS = Pattern.compile(
-            "(?:(?:google|bing)\\.[a-z.]+/amp/(?:s/)?"
-                    + "|translate\\.google\\.[a-z.]+/[^?]*+\\?(?:[^&]*+&)*?u="
-                    + "|web\\.archive\\.org/web/\\w++/"
-                    + "|webcache\\.googleusercontent\\.com/search\\?(?:[^&]*+&)*?q=cache:(?:[\\w-]{12}:)?)([^&+]*+).*",
-            Pattern.DOTALL);
+    private static final Pattern ORIGINAL_IN_ADDRESS = Pattern.compile("(?:(?:google|bing)\\.[a-z.]+/amp/(?:s/)?"
+            + "|translate\\.google\\.[a-z.]+/[^?]*+\\?(?:.*?&)??u="
+            + "|web\\.archive\\.org/web/\\w++/"
+            + "|webcache\\.googleusercontent\\.com/search\\?(?:.*?&)??q=cache:(?:[\\w-]{12}:)?)([^&+]*+)");
 
     private static final IDNA UTS_46 = IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_UNICODE);
 
     private PageCopies() {}
 
     /** The address of the page that this one copies: null if it is no copy, and empty if it does not say. */
-    static @Nullable String original(String host, String path) {
-        Matcher cache = CACHE_HOST.matcher(host);
-        if (cache.matches()) {
-            Matcher named = CACHE_PATH.matcher(path);
-            if (!host.endsWith(".goog") && named.matches()) {
-                return named.group(1);
+    static @Nullable String original(Address copy) {
+        String host = copy.name();
+        for (int i = 0; i < CACHES.size(); i++) {
+            int label = host.length() - CACHES.get(i).length() - 1;
+            if (host.endsWith(CACHES.get(i)) && (label < 0 || host.charAt(label) == '.')) {
+                Matcher path = CACHE_PATH
+                        .matcher(copy.text())
+                        .region(copy.restStart(), copy.text().length());
+                if (!host.endsWith(".goog") && path.lookingAt()) {
+                    return copy.text().substring(path.end());
+                }
+                return label < 0 ? "" : siteSpeltBy(host.substring(0, label));
             }
-            return cache.group(1) == null ? "" : siteSpeltBy(cache.group(1));
         }
         if (host.endsWith(".ampproject.net")) { // the frame of an ad on some AMP page
             return "";
         }
-        Matcher address = ORIGINAL_IN_ADDRESS.matcher(host + path);
-        return address.matches() ? address.group(1) : null;
+        for (int i = 0; i < HOST_STARTS.size(); i++) {
+            if (host.startsWith(HOST_STARTS.get(i))) {
+                Matcher address = ORIGINAL_IN_ADDRESS.matcher(host + copy.rest());
+                return address.lookingAt() ? address.group(1) : null;
+            }
+        }
+        return null;
     }
 
     private static String siteSpeltBy(String label) {
