@@ -5,8 +5,8 @@ package org.tamberlane.auction.index;
  *
  * <p>It stores no keys, so now and then it names a campaign wrongly, which the campaign's rules then turn down. A key
  * picks a bucket, whose word in the directory holds a small Bloom filter and the start of the bucket's postings. So
- * most keys without campaigns cost one cache miss, and the others two. A posting is one word: an ordinal, the campaign's
- * slot, and a short <em>tag</em> of the key. Within a bucket, postings are in the order of the run.
+ * most keys without campaigns cost one cache miss, and the others two. A posting is one word: an ordinal, a short <em>tag</em>
+ * of the key, and the campaign's slot. Within a bucket, postings are in the order of the run.
  */
 final class Postings {
     private static final int POSTINGS_PER_BUCKET = 4;
@@ -60,12 +60,12 @@ final class Postings {
             for (int left = campaign.anchorCount; left > 0; left--) {
                 long key = keys[--next];
                 postings[(int) --directory[bucket(key)]] =
-                        (long) ordinal << ORDINAL_SHIFT | (long) campaign.slot << TAG_BITS | tag(key);
+                        (long) ordinal << ORDINAL_SHIFT | (long) tag(key) << Rank.SLOT_BITS | campaign.slot;
             }
         }
     }
 
-    static int tag(long key) {
+    private static int tag(long key) {
         return (int) key & TAG_MASK;
     }
 
@@ -84,19 +84,17 @@ final class Postings {
         return (int) directory[bucket(key) + 1];
     }
 
-    /** Copies the ordinals of a range's postings that have the tag and one of the slots, and returns how many. */
-    int select(int from, int to, int tag, long[] slots, int[] ordinals) {
-        int count = 0;
-        for (int at = from; at < to; at++) {
-            long posting = postings[at];
-            int slot = (int) (posting >>> TAG_BITS) & Rank.MAX_SLOT;
-            long word = slot >>> 6 < slots.length ? slots[slot >>> 6] : 0;
-            ordinals[count] = (int) (posting >>> ORDINAL_SHIFT);
-            // Which campaigns have money is too irregular for a branch.
-            count += (int) (word >>> slot) & ((((int) posting & TAG_MASK) ^ tag) - 1) >>> (Integer.SIZE - 1);
-        }
-        return count;
-    }
+    /** Marks the ordinals of a range's postings that have the key's tag and one of the slots. {@code scratch} must hold the range. */
+void mark(int from, int to, long key, long[] slots, long[] scratch, Marks marks) {
+int count = 0;
+for (int at = from; at < to; at++) {
+long posting = postings[at];
+int word = Rank.slot(posting) >>> 6;
+scratch[count] = posting;
+// Which campaigns have money is too irregular for a branch.
+count += word < slots.length ? (int) (slots[word] >>> posting) & 1 : 0; }
+for (int i = 0; i < count; i++) {
+if ((scratch[i] >>> Rank.SLOT_BITS & TAG_MASK) == tag(key)) { marks.add((int) (scratch[i] >>> ORDINAL_SHIFT)); } } }
 
     int ordinal(int at) {
         return (int) (postings[at] >>> ORDINAL_SHIFT);

@@ -23,6 +23,11 @@ final class Shortlist {
     private int size;
     private int cursor;
 
+/** Keeps the compiler from dropping reads that are made only to fetch their memory. */
+@SuppressWarnings("UnusedVariable")
+private boolean fetched;
+
+
     Shortlist(RequestKeys keys, Sieve sieve, Work work) {
         this.keys = keys;
         this.sieve = sieve;
@@ -85,7 +90,7 @@ final class Shortlist {
             return true;
         }
         for (int at = size; at < end; at++) {
-            ranks[at] = postings.rank(ordinals[at]);
+            ranks[at] = postings.rank(ordinals[at]); fetched |= layer.run.campaigns[ordinals[at]] == null;
         }
         work.add(end - size);
         sieve.countListed(end - size);

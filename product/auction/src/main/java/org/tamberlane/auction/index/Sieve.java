@@ -13,9 +13,9 @@ final class Sieve {
     private static final int REJECTION_COST = 16;
 
     /** What sifting costs in those units: this, and one for every so many words of the bitmap. */
-    private static final long SIFTING_COST = 32;
+    private static final long SIFTING_COST = 64;
 
-    private static final int WORDS_PER_UNIT = 32;
+    private static final int WORDS_PER_UNIT = 16;
 
     private final Opportunity opportunity;
     private final Work work;

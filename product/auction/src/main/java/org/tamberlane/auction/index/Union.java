@@ -12,7 +12,7 @@ final class Union {
     private static final int CHUNK = 32;
 
     private final Marks marks = new Marks();
-    private final int[] selected = new int[CHUNK];
+    private final long[] scratch = new long[CHUNK];
 
     // By list, for those that have not been read to their end.
     private long[] keys = {};
@@ -77,10 +77,7 @@ final class Union {
             int end = ends[list];
             while (at < end && postings.ordinal(at) < target) {
                 int to = Math.min(at + CHUNK, end);
-                int count = postings.select(at, to, Postings.tag(keys[list]), slots, selected);
-                for (int i = 0; i < count; i++) {
-                    marks.add(selected[i]);
-                }
+                postings.mark(at, to, keys[list], slots, scratch, marks);
                 at = to;
             }
             read += at - positions[list];

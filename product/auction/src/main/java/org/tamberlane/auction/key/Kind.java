@@ -239,9 +239,8 @@ public enum Kind {
         Text part = new Text().view(value.bytes(), value.offset() + from, to - from);
         // Letter by letter, since String.toLowerCase takes quadratic time on some text.
         var folded = new StringBuilder();
-        part.toString()
-                .codePoints()
-                .forEach(letter -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter))));
+        String letters = part.toString();
+for (int at = 0; at < letters.length(); at = letters.offsetByCodePoints(at, 1)) { folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letters.codePointAt(at)))); }
         Text lowerCase = Text.of(folded.toString());
         return hash(lowerCase.bytes(), 0, lowerCase.length(), false);
     }

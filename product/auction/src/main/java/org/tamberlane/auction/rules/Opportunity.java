@@ -1,5 +1,6 @@
 package org.tamberlane.auction.rules;
 
+import java.util.Objects;
 import java.time.zone.ZoneRules;
 import java.util.IdentityHashMap;
 import org.tamberlane.auction.ExchangeSettings;
@@ -12,7 +13,11 @@ import org.tamberlane.auction.request.Marketplace;
 /** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
 public final class Opportunity {
 
-    public final BidRequest request;
+    private static final int MAX_KEPT_SETTINGS = 1000;
+
+private record Names(long exchange, long seat) {}
+
+public final BidRequest request;
     public Imp imp = new Imp();
     public Marketplace marketplace = new Marketplace();
     public long exchange;
@@ -23,7 +28,7 @@ public final class Opportunity {
     /** How many deals, formats and the like each creative may be compared with. */
     public int listed;
 
-    private final Text setting = new Text();
+    private final IdentityHashMap<ExchangeSettings, Names> namesBySettings = new IdentityHashMap<>();
 
     private final IdentityHashMap<ZoneRules, Integer> hourOfWeekByZone = new IdentityHashMap<>();
     private long hoursKnownForMinute;
@@ -34,9 +39,11 @@ public final class Opportunity {
 
     /** Starts on the request last read. */
     public void open(ExchangeSettings settings, long nowMillis) {
-        exchange = Kind.EXCHANGE.key(setting.copy(settings.name()));
-        String seatName = settings.seat();
-        seat = seatName == null ? Kind.NO_KEY : Kind.SEAT.key(setting.copy(seatName));
+        Names names = namesBySettings.get(settings);
+if (names == null) { if (namesBySettings.size() == MAX_KEPT_SETTINGS) { namesBySettings.clear(); }
+names = new Names(Kind.EXCHANGE.key(settings.name()), Kind.SEAT.key(Objects.requireNonNullElse(settings.seat(), "")));
+namesBySettings.put(settings, names); }
+exchange = names.exchange(); seat = names.seat();
         wallMillis = nowMillis;
         request.context.applyPrivacy(settings.privacy());
     }
