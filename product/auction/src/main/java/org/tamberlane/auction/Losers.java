@@ -1,5 +1,6 @@
 package org.tamberlane.auction;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -17,8 +18,8 @@ import org.tamberlane.auction.rules.Opportunity;
  * the request's auctions, and where many campaigns could match, for a sample of those. Reused by one thread.
  */
 final class Losers<T> {
-    /** About the most campaigns that are tried for an imp. */
-    private static final int SAMPLED_POSTINGS = 256;
+    /** The most campaigns that are tried for an imp. */
+    private static final int SAMPLED_POSTINGS = 128;
 
     private static final int NO_WINNER = -1;
 
@@ -66,7 +67,8 @@ final class Losers<T> {
         if (picks.isEmpty() || postings == 0) {
             return;
         }
-        int stride = (int) Math.min(Math.ceilDiv(postings, SAMPLED_POSTINGS), index.slotLimit());
+        int stride =
+                HashCommon.nextPowerOfTwo((int) Math.min(Math.ceilDiv(postings, SAMPLED_POSTINGS), index.slotLimit()));
         sampleSlots(index.slotLimit(), stride);
         candidates.start(index, sampledSlots);
         int refused = refusedSlots.size();
@@ -88,14 +90,19 @@ final class Losers<T> {
         }
     }
 
-    /** Takes one slot in every {@code stride}, from a random one on. */
+    /** Takes one slot in every {@code stride}, a power of two, from a random one on. */
     private void sampleSlots(int limit, int stride) {
         if (sampledSlots.length != Math.ceilDiv(limit, Long.SIZE)) {
             sampledSlots = new long[Math.ceilDiv(limit, Long.SIZE)];
         }
-        Arrays.fill(sampledSlots, stride == 1 ? -1 : 0);
-        for (int slot = random.nextInt(stride); stride > 1 && slot < limit; slot += stride) {
-            sampledSlots[slot >>> 6] |= 1L << slot;
+        int first = random.nextInt(stride);
+        long pattern = 0;
+        for (int bit = first % Long.SIZE; bit < Long.SIZE; bit += stride) {
+            pattern |= 1L << bit;
+        }
+        Arrays.fill(sampledSlots, 0);
+        for (int word = first / Long.SIZE; word < sampledSlots.length; word += Math.ceilDiv(stride, Long.SIZE)) {
+            sampledSlots[word] = pattern;
         }
     }
 }

@@ -47,7 +47,7 @@ public final class IndexedCampaign<T> {
         pairedList = (long) length(anchorList) * length(segments) <= MAX_PAIRS ? segments : NONE;
         anchorCount = length(anchorList) * length(pairedList);
         fingerprints = fingerprints(pairedList == NONE ? narrowest + 1 : Audience.SEGMENTS + 1);
-        signature = Signature.of(offer, rules);
+        signature = Signature.of(offer, rules) | (fingerprints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
         var exclusions = new LongArrayList();
         ExclusionKeys.ofCampaign(rules, exclusions);
         exclusionCount = exclusions.size();

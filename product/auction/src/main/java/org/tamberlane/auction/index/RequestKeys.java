@@ -63,9 +63,7 @@ final class RequestKeys {
 
     /** Whether a campaign's {@link Fingerprints} let it match. */
     boolean pass(long word) {
-        if (word == Fingerprints.ANY) {
-            return true;
-        }
+
         if (!fingerprintsMarked) {
             fingerprints.mark(keys, countBeforePairs);
             fingerprintsMarked = true;

@@ -9,35 +9,28 @@ import java.util.Arrays;
 final class Shortlist {
     static final long NO_PRICE = -1;
 
-    /** The summaries of this many are fetched from memory together. */
-    private static final int GROWTH = 8;
-
-    private final Union union = new Union();
+    private final Union union;
     private final RequestKeys keys;
     private final Sieve sieve;
     private final Work work;
 
-    private int[] ordinals = new int[2 * GROWTH];
+    private int[] ordinals = new int[16];
     private long[] ranks = new long[ordinals.length];
     private long[] signatures = new long[ordinals.length];
     private int size;
     private int cursor;
 
-/** Keeps the compiler from dropping reads that are made only to fetch their memory. */
-@SuppressWarnings("UnusedVariable")
-private boolean fetched;
-
-
     Shortlist(RequestKeys keys, Sieve sieve, Work work) {
         this.keys = keys;
         this.sieve = sieve;
         this.work = work;
+        union = new Union(work);
     }
 
     /** Starts on a request, and returns the number of its postings in the layer. */
     long start(Layer<?, Postings> layer) {
         size = 0;
-        return union.start(layer.table, layer.run.size(), keys);
+        return union.start(layer.table, keys);
     }
 
     void rewind() {
@@ -72,35 +65,23 @@ private boolean fetched;
     /** False if nothing of at least this price is left, or the time is up. */
     private boolean grow(Layer<?, Postings> layer, long leastPrice) {
         Postings postings = layer.table;
-        int bound = union.bound();
-        if (bound == Marks.NONE || postings.priceBound(bound) < leastPrice || work.isOutOfTime()) {
+        int at = union.next(postings, sieve.slots(), leastPrice);
+        if (at == Union.NONE) {
             return false;
         }
-        if (size + GROWTH > ordinals.length) {
-            ordinals = Arrays.copyOf(ordinals, 2 * size);
-            ranks = Arrays.copyOf(ranks, ordinals.length);
-            signatures = Arrays.copyOf(signatures, ordinals.length);
-        }
-        int end = size;
-        for (int ordinal; end < size + GROWTH && (ordinal = union.take()) != Marks.NONE; ) {
-            ordinals[end++] = ordinal;
-        }
-        if (end == size) {
-            work.addScanned(union.read(postings, sieve.slots()));
-            return true;
-        }
-        for (int at = size; at < end; at++) {
-            ranks[at] = postings.rank(ordinals[at]); fetched |= layer.run.campaigns[ordinals[at]] == null;
-        }
-        work.add(end - size);
-        sieve.countListed(end - size);
-        for (int at = size; at < end; at++) {
-            int ordinal = ordinals[at];
-            if (keys.pass(postings.fingerprints(ordinal)) && !layer.isReplaced(Rank.slot(ranks[at]))) {
-                ordinals[size] = ordinal;
-                ranks[size] = ranks[at];
-                signatures[size++] = postings.signature(ordinal);
+        sieve.countListed(1);
+        long signature = postings.signature(at);
+        if (!layer.isReplaced(postings.slot(at))
+                && ((signature & Signature.HAS_FINGERPRINTS) == 0
+                        || keys.pass(postings.fingerprints(postings.ordinal(at))))) {
+            if (size == ordinals.length) {
+                ordinals = Arrays.copyOf(ordinals, 2 * size);
+                ranks = Arrays.copyOf(ranks, 2 * size);
+                signatures = Arrays.copyOf(signatures, 2 * size);
             }
+            ordinals[size] = postings.ordinal(at);
+            ranks[size] = postings.price(at) | postings.slot(at);
+            signatures[size++] = signature;
         }
         return true;
     }

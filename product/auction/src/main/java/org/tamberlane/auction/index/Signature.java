@@ -17,13 +17,16 @@ import org.tamberlane.campaign.Offer;
  */
 final class Signature {
 
+    /** In none of the parts. Set for a campaign whose {@link Fingerprints} are worth a look too. */
+    static final long HAS_FINGERPRINTS = 1 << 5;
+
     private static final long VIDEO = 1;
     private static final long AUDIO = 1 << 1;
     private static final long NATIVE = 1 << 2;
     private static final long OPEN_AUCTION = 1 << 3;
     private static final long DEAL = 1 << 4;
-    private static final int SIZES_SHIFT = 5;
-    private static final int SIZE_BITS = 18;
+    private static final int SIZES_SHIFT = 6;
+    private static final int SIZE_BITS = 17;
     private static final int DEVICES_SHIFT = SIZES_SHIFT + SIZE_BITS;
     private static final int COUNTRIES_SHIFT = 32;
 

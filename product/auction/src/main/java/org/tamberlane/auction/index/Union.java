@@ -1,94 +1,97 @@
 package org.tamberlane.auction.index;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongHeaps;
 
 /**
- * The ordinals in any of a request's <em>lists</em>, which are the postings of its keys in one layer: each once, and lowest
- * first. All the lists are read up to an ordinal, into {@link Marks}, and then up to one twice as far on. So the cheap end of a
- * list is read only if it is needed, and a posting costs the same however many lists there are. Reused by one thread.
+ * Merges a request's <em>lists</em>, which are the postings of its keys in one layer: each campaign once, dearest first. The
+ * cheap end of a list is read only if it is needed. Reused by one thread.
  */
 final class Union {
-    /** How many postings are read at a time, and about how many the first round reads. */
-    private static final int CHUNK = 32;
+    static final int NONE = -1;
 
-    private final Marks marks = new Marks();
-    private final long[] scratch = new long[CHUNK];
+    /** The most postings that are passed over in one list before the price and the other lists get a look. */
+    private static final int CHUNK = 256;
 
-    // By list, for those that have not been read to their end.
+    private final Work work;
+
+    /** A heap of the lists that have more: the next ordinal in the high half, and the list's number in the low. */
+    private long[] heads = {};
+
+    private int headCount;
+
+    // By list.
     private long[] keys = {};
     private int[] positions = {};
     private int[] ends = {};
-    private int lists;
 
-    private int frontier;
-    private int stride;
+    private int lastOrdinal;
+
+    /** Keeps the compiler from dropping reads that are made only to fetch their memory. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetched;
+
+    Union(Work work) {
+        this.work = work;
+    }
 
     /** Finds the lists, and returns how many postings they have. Each step is taken for all keys, whose cache misses then overlap. */
-    long start(Postings postings, int ordinals, RequestKeys request) {
+    long start(Postings postings, RequestKeys request) {
         if (keys.length < request.count()) {
-            keys = Arrays.copyOf(keys, 2 * request.count());
+            keys = new long[2 * request.count()];
+            heads = new long[keys.length];
             positions = new int[keys.length];
             ends = new int[keys.length];
         }
-        int found = 0;
+        int lists = 0;
         for (int i = 0; i < request.count(); i++) {
-            keys[found] = request.get(i);
-            found += postings.probe(request.get(i));
+            keys[lists] = request.get(i);
+            lists += postings.probe(request.get(i));
         }
         long length = 0;
-        int lowest = Marks.NONE;
-        for (int list = 0; list < found; list++) {
-            positions[list] = postings.start(keys[list]);
+        int sum = 0;
+        for (int list = 0; list < lists; list++) {
+            int start = postings.start(keys[list]);
+            positions[list] = start;
             ends[list] = postings.end(keys[list]);
-            length += ends[list] - positions[list];
-            lowest = Math.min(lowest, postings.ordinal(positions[list]));
+            length += ends[list] - start;
+            heads[list] = (long) postings.ordinal(start) << Integer.SIZE | list;
+            sum += postings.slot(start);
         }
-        lists = found;
-        frontier = lowest;
-        stride = Math.clamp((long) CHUNK * ordinals / (length + 1), 1, ordinals);
-        marks.reset(ordinals);
+        fetched = sum;
+        headCount = lists;
+        LongHeaps.makeHeap(heads, lists, null);
+        lastOrdinal = NONE;
+        work.add(lists);
         return length;
     }
 
-    /** No ordinal that is yet to be taken is lower. {@link Marks#NONE} if there is none. */
-    int bound() {
-        return Math.min(frontier, marks.lowest());
-    }
-
-    /** Takes the next ordinal, or returns {@link Marks#NONE} if that needs more to be read. */
-    int take() {
-        int ordinal = marks.lowest();
-        if (ordinal >= frontier) {
-            return Marks.NONE;
-        }
-        marks.remove(ordinal);
-        return ordinal;
-    }
-
-    /** Reads on, passing over campaigns that are not in a bitmap of slots. Returns how many postings it read. */
-    int read(Postings postings, long[] slots) {
-        int target = frontier + stride;
-        stride = Math.min(2 * stride, Rank.MAX_SLOT);
-        frontier = Marks.NONE;
-        int read = 0;
-        int open = 0;
-        for (int list = 0; list < lists; list++) {
-            int at = positions[list];
+    /** The next posting of at least this price whose campaign is in a bitmap of slots. {@link #NONE} too if the time is up. */
+    int next(Postings postings, long[] slots, long leastPrice) {
+        while (headCount > 0 && !work.isOutOfTime()) {
+            int list = (int) heads[0];
+            int head = positions[list];
+            if (postings.price(head) < leastPrice) {
+                break;
+            }
             int end = ends[list];
-            while (at < end && postings.ordinal(at) < target) {
-                int to = Math.min(at + CHUNK, end);
-                postings.mark(at, to, keys[list], slots, scratch, marks);
-                at = to;
-            }
-            read += at - positions[list];
-            if (at < end) {
-                frontier = Math.min(frontier, postings.ordinal(at));
-                keys[open] = keys[list];
-                positions[open] = at;
-                ends[open++] = end;
+            int at = postings.next(head, Math.min(end, head + CHUNK), keys[list], slots);
+            work.addScanned(at - head);
+            work.add(1);
+            // A posting further on in its list may lie behind another list's head.
+            moveHead(postings, list, at == head ? at + 1 : at, end);
+            if (at == head && postings.ordinal(at) != lastOrdinal) {
+                lastOrdinal = postings.ordinal(at);
+                return at;
             }
         }
-        lists = open;
-        return read;
+        return NONE;
+    }
+
+    private void moveHead(Postings postings, int list, int at, int end) {
+        positions[list] = at;
+        heads[0] = at < end ? (long) postings.ordinal(at) << Integer.SIZE | list : heads[--headCount];
+        if (headCount > 1) {
+            LongHeaps.downHeap(heads, headCount, 0, null);
+        }
     }
 }

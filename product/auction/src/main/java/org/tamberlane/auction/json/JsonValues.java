@@ -115,7 +115,8 @@ public final class JsonValues {
         return nextItem();
     }
 
-    public boolean nextItem() { effort.spend(2);
+    public boolean nextItem() {
+        effort.spend(2);
         long state = openLists & 3;
         if (state == BEFORE_LONE_VALUE) {
             openLists += AFTER_LONE_VALUE - BEFORE_LONE_VALUE;

@@ -240,7 +240,9 @@ public enum Kind {
         // Letter by letter, since String.toLowerCase takes quadratic time on some text.
         var folded = new StringBuilder();
         String letters = part.toString();
-for (int at = 0; at < letters.length(); at = letters.offsetByCodePoints(at, 1)) { folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letters.codePointAt(at)))); }
+        for (int at = 0; at < letters.length(); at = letters.offsetByCodePoints(at, 1)) {
+            folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letters.codePointAt(at))));
+        }
         Text lowerCase = Text.of(folded.toString());
         return hash(lowerCase.bytes(), 0, lowerCase.length(), false);
     }

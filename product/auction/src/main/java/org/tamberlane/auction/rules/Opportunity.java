@@ -1,10 +1,9 @@
 package org.tamberlane.auction.rules;
 
-import java.util.Objects;
 import java.time.zone.ZoneRules;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import org.tamberlane.auction.ExchangeSettings;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
@@ -15,9 +14,9 @@ public final class Opportunity {
 
     private static final int MAX_KEPT_SETTINGS = 1000;
 
-private record Names(long exchange, long seat) {}
+    private record Names(long exchange, long seat) {}
 
-public final BidRequest request;
+    public final BidRequest request;
     public Imp imp = new Imp();
     public Marketplace marketplace = new Marketplace();
     public long exchange;
@@ -40,10 +39,16 @@ public final BidRequest request;
     /** Starts on the request last read. */
     public void open(ExchangeSettings settings, long nowMillis) {
         Names names = namesBySettings.get(settings);
-if (names == null) { if (namesBySettings.size() == MAX_KEPT_SETTINGS) { namesBySettings.clear(); }
-names = new Names(Kind.EXCHANGE.key(settings.name()), Kind.SEAT.key(Objects.requireNonNullElse(settings.seat(), "")));
-namesBySettings.put(settings, names); }
-exchange = names.exchange(); seat = names.seat();
+        if (names == null) {
+            if (namesBySettings.size() == MAX_KEPT_SETTINGS) {
+                namesBySettings.clear();
+            }
+            names = new Names(
+                    Kind.EXCHANGE.key(settings.name()), Kind.SEAT.key(Objects.requireNonNullElse(settings.seat(), "")));
+            namesBySettings.put(settings, names);
+        }
+        exchange = names.exchange();
+        seat = names.seat();
         wallMillis = nowMillis;
         request.context.applyPrivacy(settings.privacy());
     }
