@@ -40,7 +40,7 @@ The no-bids are mostly the requests that waited out a freeze, 16 each time, so t
 So about 1.3 µs a bid, or 10% of this cheapest case, with a range from −0.9 to 4.1 µs. No-bids do not pay it. Runs taken in
 turn, not at once, ranged from 13 to 49 µs on this busy machine and showed nothing. It is the default.
 
-**TLS.** The ciphertext is caught below Netty's TLS handler and sent the same way. A cancelled record can't be skipped, so the
+**TLS.** The ciphertext is sent the same way. A cancelled record can't be skipped, so the
 connection closes. The first version refused any bid while bytes were unflushed, and so gave no-bids at random to a request
 that arrived with the end of its handshake, behind the session ticket. It now flushes first. The freeze run was not repeated over TLS.
 
@@ -63,6 +63,6 @@ that the thread was running. That leaves the host taking the virtual processor, 
 the three old runs left nothing to check it against. The log line stays, so the next one can be checked. It overstates: the other 168 lines were for bids that had left before the thread lost its processor.
 
 No margin closes the gap, since hosts have paused a processor for 134 ms. But a stall now has to be three times as long: bids stay 20 ms short of the deadline, on top of the 10 ms allowance.
-It costs only bids that have already waited 50 ms, and a queue is shed from 35. Short deadlines get no margin, as it would take most of their time.
+It costs only bids that have already waited 50 ms. Short deadlines get no margin, as it would take most of their time.
 
 **What remains** is in [docs/bidder.md](../docs/bidder.md#deadlines).

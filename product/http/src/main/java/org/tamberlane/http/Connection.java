@@ -26,6 +26,7 @@ final class Connection implements ClientSocket.Listener, Responder {
     private final Worker worker;
     private final ClientSocket socket;
     private final Outbox outbox;
+    private final long openedNanos = System.nanoTime();
 
     /** Present while there are bytes to serve. */
     private @Nullable RequestReader reader;
@@ -36,12 +37,12 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     private long arrivalNanos;
     private long lastReadArrivalNanos;
-    private long lastRequestNanos = System.nanoTime();
+    private long lastRequestNanos = openedNanos;
     private long receivedMillis;
     private boolean acceptsGzip;
     private boolean serving;
     private boolean postponed;
-private boolean awaitsTurn;
+    private boolean awaitsTurn;
     private boolean writeQueued;
     /** The request being handled, or an earlier one, is the last that will be answered. */
     private boolean ending;
@@ -76,7 +77,8 @@ private boolean awaitsTurn;
         boolean keepsBytes = false;
         serving = true;
         postponed = awaitsTurn;
-try { requests.feed(worker.input, newBytes);
+        try {
+            requests.feed(worker.input, newBytes);
             Request request;
             while (!ending && !postponed && (request = requests.peek()) != null) {
                 handle(request, requests);
@@ -106,7 +108,7 @@ try { requests.feed(worker.input, newBytes);
 
     private void handle(Request request, RequestReader requests) {
         worker.clock.countRequest();
-worker.turns.countRequest();
+        worker.turns.countRequest();
         acceptsGzip = request.acceptsGzip();
         receivedMillis = request.receivedMillis();
         if (receivedMillis != Request.NOT_STAMPED) {
@@ -148,7 +150,8 @@ worker.turns.countRequest();
 
     @Override
     public long backlogNanos(long nowNanos) {
-        return worker.clock.hasQueue() ? nowNanos - lastReadArrivalNanos : 0;
+        // The wait to be accepted is over by now, so shedding would not shorten it.
+        return worker.clock.hasQueue() ? Math.min(nowNanos - lastReadArrivalNanos, nowNanos - openedNanos) : 0;
     }
 
     @Override

@@ -45,7 +45,7 @@ final class Worker {
     private final AtomicInteger connectionCount = new AtomicInteger();
 
     private final Rounds rounds = new Rounds();
-final Turns turns = new Turns();
+    final Turns turns = new Turns();
 
     final PollClock clock = new PollClock(System::nanoTime);
     final IoEventLoop loop = startLoop();

@@ -30,8 +30,8 @@ final class Shedding {
         private int requests;
 
         boolean sheds(Exchange exchange, long backlogNanos, boolean overloaded) {
-            // Half of the usual time leaves the other half for the rest of the queue.
-            long limitNanos = exchange.timeLimitNanos(exchange.auction().defaultTmaxMillis()) / 2;
+            // A queue that is passing costs only the requests that are probably too old for a bid anyway.
+            long limitNanos = exchange.biddingTimeNanos(exchange.auction().defaultTmaxMillis());
             if (overloaded) {
                 boolean favoured = bidShare >= bestShare || ++requests % REQUESTS_PER_SAMPLE == 0;
                 double worth = favoured ? 1 : bidShare / bestShare;

@@ -70,17 +70,12 @@ public final class Exchange {
         return auction;
     }
 
-    /** The time from a request's arrival to its deadline here. */
-    public long timeLimitNanos(int tmaxMillis) {
-        return tmaxMillis * 1_000_000L - allowanceNanos;
-    }
-
     /**
      * The time from a request's arrival to the last moment at which its bid is sent. It stops short of the deadline where
      * there is time to spare, since no check can stop a send in which the processor stalls.
      */
     public long biddingTimeNanos(int tmaxMillis) {
-        long limitNanos = timeLimitNanos(tmaxMillis);
+        long limitNanos = tmaxMillis * 1_000_000L - allowanceNanos;
         return limitNanos - Math.clamp(limitNanos - NEEDED_NANOS, 0, STALL_MARGIN_NANOS);
     }
 

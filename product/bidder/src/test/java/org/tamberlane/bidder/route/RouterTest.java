@@ -200,9 +200,9 @@ class RouterTest {
     @Test
     void shedsAQueuedRequestWithoutParsingIt() throws Exception {
         var queued = new Client();
-        queued.backlogNanos = 36 * MILLIS;
+        queued.backlogNanos = 51 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
-        queued.backlogNanos = 34 * MILLIS;
+        queued.backlogNanos = 49 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
         queued.overloaded = true;
         queued.backlogNanos = 21 * MILLIS;

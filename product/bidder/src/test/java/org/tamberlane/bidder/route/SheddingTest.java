@@ -26,9 +26,9 @@ class SheddingTest {
     }
 
     @Test
-    void aPassingQueueIsShedOnlyAtHalfOfTheUsualTime() {
-        assertThat(shed(poor, 35, false)).isZero();
-        assertThat(shed(good, 36, false)).isEqualTo(REQUESTS);
+    void aPassingQueueIsShedOnlyAtTheEndOfTheUsualTime() {
+        assertThat(shed(poor, 50, false)).isZero();
+        assertThat(shed(good, 51, false)).isEqualTo(REQUESTS);
     }
 
     @Test
