@@ -647,9 +647,21 @@ components:
               detail: {type: string}
         since: {$ref: "#/components/schemas/Time", description: "The start of its day, or of this node if that is later"}
         warnings: {$ref: "#/components/schemas/Warnings"}
+        shortfall: {$ref: "#/components/schemas/Shortfall"}
         time_zone_edition: {type: string, description: "Of the rules by which its days turn, such as 2026f"}
         won: {$ref: "#/components/schemas/Count", description: All of the day's wins}
         recent: {$ref: "#/components/schemas/Stages", description: The last one to two minutes}
+    Shortfall:
+      type: object
+      description: Present if an active campaign is heading for less than 98% of its budget
+      additionalProperties: false
+      required: [period, budget, heading_for, cause, detail]
+      properties:
+        period: {enum: [day, flight], description: A campaign with flight pacing is judged by its total budget}
+        budget: {$ref: "#/components/schemas/Dollars"}
+        heading_for: {$ref: "#/components/schemas/Dollars"}
+        cause: {enum: [few_wins, held_bids, daily_budget]}
+        detail: {type: string}
     MoneyNow:
       type: object
       additionalProperties: false
@@ -666,6 +678,7 @@ components:
         leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
         free: {$ref: "#/components/schemas/Dollars"}
         charged_all_days: {$ref: "#/components/schemas/Dollars"}
+        shortfall: {$ref: "#/components/schemas/Shortfall"}
         planned: {$ref: "#/components/schemas/Dollars", description: What the plan has by now}
         plan:
           type: array

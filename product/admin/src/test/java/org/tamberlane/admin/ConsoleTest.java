@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
 import static org.openqa.selenium.support.ui.ExpectedConditions.numberOfElementsToBe;
 import static org.openqa.selenium.support.ui.ExpectedConditions.textMatches;
+import static org.tamberlane.admin.TestApi.START;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import java.io.File;
@@ -101,6 +102,9 @@ class ConsoleTest {
         awaitText(".verdict", "No sampled request has matched");
         assertThat(browser.findElements(By.id("markup"))).isEmpty();
         assertThat(text("body")).doesNotContain("Sign in");
+
+        api.setWallTime(START.plus(Duration.ofHours(1)));
+        awaitText(".shortfall", "it is heading for $0.00 of $100.00 today");
 
         typeBudget("40" + Keys.ENTER);
         awaitText("#outcome", "The budget is saved.");

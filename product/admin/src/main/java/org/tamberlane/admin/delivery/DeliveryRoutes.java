@@ -57,6 +57,7 @@ public record DeliveryRoutes(
                 .obstacles()
                 .forEach(each -> problems.addObject().put("code", each.code()).put("detail", each.detail()));
         json.set("warnings", CampaignView.warnings(Flaws.of(campaign)));
+        Shortfall.of(situation, hours(situation)).ifPresent(shortfall -> shortfall.writeTo(json));
         json.put("time_zone_edition", situation.zoneEdition());
         long sinceMillis = Math.max(standing.dayStartMillis(), funnels.startMillis());
         List<String> unknown = around.regionsThatAre(FleetView.RegionState.UNKNOWN);
@@ -81,12 +82,12 @@ public record DeliveryRoutes(
                 .put("charged_all_days", Money.format(standing.lifetimeChargedNanoUsd()));
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
+        BiddingHours hours = hours(situation);
+        Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
         ArrayNode points = json.putArray("plan");
         long from = situation.money().openedMillis();
         long to = situation.allHours().endMillis();
         if (situation.campaign().pacing() != Campaign.Pacing.ASAP && from < to) {
-            var hours = new BiddingHours(
-                    HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed())));
             Plan plan = Plan.fromOpening(situation.money(), hours, situation.planMark());
             LongFunction<String> planned = millis -> Money.format(plan.plannedNanoUsd(millis));
             json.put("planned", planned.apply(situation.wallMillis()));
@@ -102,6 +103,10 @@ public record DeliveryRoutes(
         Shard shard = shards.of(id);
         shard.catchUp();
         return shard.read(books -> Situation.read(books, id)).orElseThrow(() -> Problem.noCampaign(id));
+    }
+
+    private static BiddingHours hours(Situation situation) {
+        return new BiddingHours(HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed())));
     }
 
     private static ObjectNode heading(Situation situation) {

@@ -47,6 +47,7 @@ export function campaignPage(root, id) {
     fill(
       body,
       ...verdict(funnel),
+      ...(funnel.shortfall ? [el("p.banner.amber.shortfall", funnel.shortfall.detail)] : []),
       ...funnel.warnings.map((/** @type {any} */ warning) => el("p.banner.violet.warning", warning.detail)),
       el("div.split", spendCard(money, campaign), moneyCard(money)),
       funnelCard(funnel, campaign.time_zone),

@@ -1,6 +1,7 @@
 package org.tamberlane.books.pacing;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.zone.ZoneRules;
 import java.util.Arrays;
@@ -61,8 +62,10 @@ public final class BiddingHours {
     private final double[] traffic;
 
     private final double laterTraffic;
+    private final Schedule schedule;
 
     public BiddingHours(Schedule schedule) {
+        this.schedule = schedule;
         double[] byHourOfWeek = new double[WEEK_HOURS];
         Arrays.setAll(byHourOfWeek, hour -> schedule.hoursOfWeek.isEmpty() ? TRAFFIC[hour % 24] : 0);
         schedule.hoursOfWeek.forEach(hour -> byHourOfWeek[hour] = TRAFFIC[hour % 24]);
@@ -84,19 +87,38 @@ public final class BiddingHours {
     }
 
     /** How long the campaign may still bid today after a wall time. */
-    double millisLeftAt(long atMillis) {
+    public double millisLeftAt(long atMillis) {
         return biddingMillis[biddingMillis.length - 1] - interpolate((double) atMillis, wallMillis, biddingMillis);
     }
 
     /** The traffic in so much of the end of today's bidding time. */
-    double trafficInLast(double millis) {
+    public double trafficInLast(double millis) {
         double before = biddingMillis[biddingMillis.length - 1] - millis;
         return traffic[traffic.length - 1] - interpolate(before, biddingMillis, traffic);
     }
 
     /** The traffic of the flight's days after today. */
-    double laterTraffic() {
+    public double laterTraffic() {
         return laterTraffic;
+    }
+
+    /** On how many days after today the flight may bid, if it starts at this wall time or has started. */
+    public long laterDaysFrom(long startMillis) {
+        long fromMillis = Math.max(schedule.endMillis, startMillis);
+        if (fromMillis >= schedule.lastMillis) {
+            return 0;
+        }
+        LocalDate first = localTime(fromMillis, schedule.zone).toLocalDate();
+        long days =
+                localTime(schedule.lastMillis - 1, schedule.zone).toLocalDate().toEpochDay() - first.toEpochDay() + 1;
+        long sum = 0;
+        for (int day = 0; day < 7; day++) {
+            int ofWeek = first.getDayOfWeek().plus(day).ordinal();
+            if (schedule.hoursOfWeek.isEmpty() || schedule.hoursOfWeek.stream().anyMatch(hour -> hour / 24 == ofWeek)) {
+                sum += Math.ceilDiv(days - day, 7);
+            }
+        }
+        return sum;
     }
 
     /** Leaves out changes of the clocks, which move an hour at most. */
@@ -112,9 +134,13 @@ public final class BiddingHours {
     }
 
     private static int hourOfWeek(long wallMillis, ZoneRules zone) {
-        Instant instant = Instant.ofEpochMilli(wallMillis);
-        OffsetDateTime time = instant.atOffset(zone.getOffset(instant));
+        OffsetDateTime time = localTime(wallMillis, zone);
         return (time.getDayOfWeek().getValue() - 1) * 24 + time.getHour();
+    }
+
+    private static OffsetDateTime localTime(long wallMillis, ZoneRules zone) {
+        Instant instant = Instant.ofEpochMilli(wallMillis);
+        return instant.atOffset(zone.getOffset(instant));
     }
 
     private static double interpolate(double x, double[] xs, double[] ys) {

@@ -2,6 +2,8 @@ package org.tamberlane.books.pacing;
 
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.books.state.Timeline;
+import org.tamberlane.escrow.Terms;
 
 /**
  * What a paced campaign should have been charged by each time of today. It follows typical traffic, as slowly as it
@@ -12,7 +14,7 @@ import org.tamberlane.books.command.PlanMark;
  */
 public final class Plan {
     /** A lost bid's money is free again about this long after its win window. */
-    private static final long RELEASE_MILLIS = 22_000;
+    public static final long RELEASE_MILLIS = Timeline.GRACE_MILLIS + Timeline.PERIOD_MILLIS + Terms.PERMIT_MILLIS;
 
     /** A tail never ends, so the plan gives up this share of the money. */
     private static final double LEFT_SHARE = 0.004;
@@ -105,6 +107,13 @@ public final class Plan {
                         money.total() - charged,
                         rates,
                         money.winWindowMillis()));
+    }
+
+    /** What the campaign can still reach, if it finds the matches. */
+    public static Plan fromNow(DayMoney money, BiddingHours hours, @Nullable PlanMark mark) {
+        PlanMark known = mark != null ? mark : money.opening();
+        long now = Math.max(money.wallMillis(), money.openedMillis());
+        return ofRest(money, hours, now, money.charged(), WinRates.of(money, known), known.biddingMillisAt(now));
     }
 
     /** Spreads what is left after {@code planned}, less the lost bids whose money will not be back in time. */

@@ -1,0 +1,63 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.START;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** It is noon on a Saturday, and the campaign has $100 a day. */
+class ShortfallTest extends ApiTest {
+    @BeforeEach
+    void start() {
+        api.put(campaign("a"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"even", "asap"})
+    void aCampaignThatWinsNothingSaysSoOnceItHasHadTime(String pacing) {
+        api.patch("a", "{\"pacing\": \"%s\"}".formatted(pacing)).expect(200);
+        api.setWallTime(START.plus(Duration.ofMinutes(4)));
+        assertThat(shortfall()).isEmpty();
+        api.setWallTime(START.plus(Duration.ofMinutes(6)));
+        assertThat(shortfall().get("cause").asText()).isEqualTo("few_wins");
+        assertThat(shortfall().get("detail").asText()).contains("heading for $0.00 of $100.00 today");
+        api.patch("a", "{\"status\": \"paused\"}").expect(200);
+        assertThat(shortfall()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            250.00 | "end_time": "2020-01-09T00:00:00Z"
+            300.00 | "end_time": "2020-01-09T12:00:00Z"
+            250.00 | "start_time": "2020-02-01T00:00:00Z", "end_time": "2020-02-06T00:00:00Z"
+            150.00 | "end_time": "2020-01-25T00:00:00Z", "targeting": {"hours_of_week": [9, 10]}
+            """)
+    void aFlightThatItsDailyBudgetCapsSaysSoAtOnce(String headingFor, String schedule) {
+        api.patch("a", "{\"pacing\": \"flight\", \"daily_budget\": 50, \"total_budget\": 3000, " + schedule + "}")
+                .expect(200);
+        assertThat(shortfall().get("heading_for").asText()).isEqualTo(headingFor);
+        assertThat(shortfall().get("budget").asText()).isEqualTo("3000.00");
+        assertThat(shortfall().get("cause").asText()).isEqualTo("daily_budget");
+    }
+
+    @Test
+    void aFlightWithRoomInItsDaysSaysNothing() {
+        api.patch("a", "{\"pacing\": \"flight\", \"total_budget\": 500, \"end_time\": \"2020-01-09T00:00:00Z\"}")
+                .expect(200);
+        assertThat(shortfall()).isEmpty();
+    }
+
+    private JsonNode shortfall() {
+        JsonNode inMoney = api.get("/v1/campaigns/a/money").expect(200).json().path("shortfall");
+        assertThat((Object) api.get("/v1/campaigns/a/funnel").expect(200).json().path("shortfall"))
+                .isEqualTo(inMoney);
+        return inMoney;
+    }
+}
