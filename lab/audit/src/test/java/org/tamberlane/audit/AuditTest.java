@@ -74,6 +74,7 @@ class AuditTest {
 
         assertThat(delivery.total().bids()).isEqualTo(20);
         assertThat(delivery.total().referenceBids()).isEqualTo(10);
+        assertThat(delivery.total().moneyBidShare()).isEqualTo(1);
         assertThat(delivery.budgetLimited()).isEqualTo(1);
     }
 }

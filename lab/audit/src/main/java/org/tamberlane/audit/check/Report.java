@@ -34,8 +34,15 @@ public record Report(List<Finding> findings, Duration worstCut, Duration worstMo
         }
         if (delivery.total().referenceBids() > 0) {
             out.printf(
-                    "%n%-26s %12s %12s %14s %10s %10s%n",
-                    "Against a central counter", "bids", "its bids", "spend", "delivered", "capped");
+                    "%n%-26s %12s %12s %14s %10s %10s %10s %7s%n",
+                    "Against a central counter",
+                    "bids",
+                    "its bids",
+                    "spend",
+                    "delivered",
+                    "capped",
+                    "money bid",
+                    "lead");
             delivery.byClass().forEach((name, line) -> print(out, name, line));
             print(out, "all", delivery.total());
         }
@@ -56,13 +63,15 @@ public record Report(List<Finding> findings, Duration worstCut, Duration worstMo
     private static void print(PrintWriter out, String name, Delivery.Line line) {
         out.printf(
                 Locale.ROOT,
-                "%-26s %,12d %,12d %14s %10s %10s%n",
+                "%-26s %,12d %,12d %14s %10s %10s %10s %7s%n",
                 name,
                 line.bids(),
                 line.referenceBids(),
                 String.format(Locale.ROOT, "$%,.2f", line.spend() / 1e9),
                 percent(line.share()),
-                percent(line.cappedShare()));
+                percent(line.cappedShare()),
+                percent(line.moneyBidShare()),
+                percent(line.lead()));
     }
 
     private static String percent(double share) {

@@ -19,6 +19,7 @@ import org.tamberlane.exchange.workload.Workload;
  */
 public final class IdealBidder {
     private final long windowNanos;
+    private final long graceNanos;
     private final CentralCounter counter;
     private final long[] prices;
     private final long[] budgets;
@@ -28,7 +29,9 @@ public final class IdealBidder {
     /** Null for a campaign that is not paced. */
     private final @Nullable Pace[] paces;
 
-    public IdealBidder(List<Terms> campaigns, long startNanos, long windowNanos) {
+    /** @param graceNanos how long after its window a lost bid's money is still held */
+    public IdealBidder(List<Terms> campaigns, long startNanos, long windowNanos, long graceNanos) {
+        this.graceNanos = graceNanos;
         int count = campaigns.size();
         this.windowNanos = windowNanos;
         counter = new CentralCounter(new long[count]);
@@ -85,7 +88,7 @@ public final class IdealBidder {
                 ? Math.min(windowNanos, workload.noticeDelayMillis(request, outcome, now / 1_000_000) * 1_000_000L)
                 : windowNanos;
         long cost = outcome.won() ? request.imps().get(slot).costNanoUsd(price, outcome.clearingNanoUsd(price)) : 0;
-        counter.bid(place, price, now + wait, cost);
+        counter.bid(place, price, now + wait + (wait < windowNanos ? 0 : graceNanos), cost);
         bids[place]++;
         Pace pace = paces[place];
         if (pace != null) {

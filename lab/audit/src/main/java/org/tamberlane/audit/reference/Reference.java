@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.record.RecordFolder;
 import org.tamberlane.audit.witness.Event.Edit;
+import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Bid;
 import org.tamberlane.exchange.record.Event;
@@ -29,11 +30,16 @@ public final class Reference {
     private final Object2IntOpenHashMap<String> placesById = new Object2IntOpenHashMap<>();
     private final Candidates candidates;
     private final IdealBidder ideal;
+
+    /** The same, but for holding lost bids as long as the ledger does. */
+    private final IdealBidder sameHold;
+
     private final Queue<Edit> edits;
     private final boolean[] active;
     private final boolean[] refused;
     private final long[] bids;
     private final long[] spend;
+    private final double[] leads;
 
     private Reference(RecordFolder record, long windowNanos) {
         this.record = record;
@@ -42,12 +48,14 @@ public final class Reference {
                 .toList();
         candidates = new Candidates(campaigns);
         edits = new ArrayDeque<>(record.events().edits());
-        ideal = new IdealBidder(campaigns, record.start(), windowNanos);
+        ideal = new IdealBidder(campaigns, record.start(), windowNanos, 0);
+        sameHold = new IdealBidder(campaigns, record.start(), windowNanos, Plan.RELEASE_MILLIS * 1_000_000);
         int count = campaigns.size();
         active = new boolean[count];
         refused = new boolean[count];
         bids = new long[count];
         spend = new long[count];
+        leads = new double[count];
         placesById.defaultReturnValue(-1);
         for (int place = 0; place < count; place++) {
             Terms campaign = campaigns.get(place);
@@ -73,13 +81,16 @@ public final class Reference {
             apply(edits.remove());
         }
         ideal.advanceTo(now);
+        sameHold.advanceTo(now);
         Request request = workload.request(answer.stream(), answer.number());
         for (int slot = 0; slot < request.imps().size(); slot++) {
             Request.Imp imp = request.imps().get(slot);
-
-            int winner = candidates.first(request, imp, place -> qualifies(place, request, imp, workload, now));
-            if (winner != Candidates.NONE) {
-                ideal.bid(winner, workload, request, slot, now);
+            for (IdealBidder bidder : List.of(ideal, sameHold)) {
+                int winner =
+                        candidates.first(request, imp, place -> qualifies(bidder, place, request, imp, workload, now));
+                if (winner != Candidates.NONE) {
+                    bidder.bid(winner, workload, request, slot, now);
+                }
             }
         }
         for (Bid bid : answer.bids()) {
@@ -91,13 +102,16 @@ public final class Reference {
                 spend[place] += bid.won()
                         ? request.imps().get(bid.impIndex()).costNanoUsd(price, outcome.clearingNanoUsd(price))
                         : 0;
+                leads[place] = Math.max(leads[place], sameHold.lead(place, spend[place], now));
             }
         }
     }
 
-    private boolean qualifies(int place, Request request, Request.Imp imp, Workload workload, long now) {
-        boolean covered = ideal.hasMoney(place);
-        if (!active[place] || (covered ? ideal.isAheadOfPlan(place, workload, now) : refused[place])) {
+    private boolean qualifies(
+            IdealBidder bidder, int place, Request request, Request.Imp imp, Workload workload, long now) {
+        boolean covered = bidder.hasMoney(place);
+        boolean needsNoLook = refused[place] || !bidder.equals(ideal);
+        if (!active[place] || (covered ? bidder.isAheadOfPlan(place, workload, now) : needsNoLook)) {
             return false;
         }
         Terms campaign = campaigns.get(place);
@@ -120,7 +134,9 @@ public final class Reference {
 
     private void setBudget(int place, long dailyBudget) {
         Terms campaign = campaigns.get(place);
-        ideal.setBudget(place, Math.min(dailyBudget, campaign.totalBudget()) - record.chargedAtStart(campaign.id()));
+        long left = Math.min(dailyBudget, campaign.totalBudget()) - record.chargedAtStart(campaign.id());
+        ideal.setBudget(place, left);
+        sameHold.setBudget(place, left);
     }
 
     private Delivery delivery() {
@@ -134,9 +150,17 @@ public final class Reference {
         int budgetLimited = 0;
         long mostBids = 0;
         for (int place = 0; place < campaigns.size(); place++) {
+            long price = campaigns.get(place).bidCost();
             byClass.merge(
                     classesById.getOrDefault(campaigns.get(place).id(), "other"),
-                    Delivery.Line.ofCampaign(bids[place], spend[place], ideal.bids(place), ideal.spend(place)),
+                    Delivery.Line.ofCampaign(
+                            bids[place],
+                            spend[place],
+                            ideal.bids(place),
+                            ideal.spend(place),
+                            price * bids[place],
+                            price * sameHold.bids(place),
+                            leads[place]),
                     Delivery.Line::plus);
             campaignsThatBid += bids[place] > 0 ? 1 : 0;
             budgetLimited += bids[place] > 0 && refused[place] ? 1 : 0;

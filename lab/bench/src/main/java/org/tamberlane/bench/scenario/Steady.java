@@ -34,6 +34,14 @@ final class Steady implements Scenario {
                     100 * report.delivery().total().share(),
                     100 * report.delivery().total().cappedShare());
             console.figure("", "(it frees a lost bid's money about 20 s sooner, which a short win window magnifies)");
+            console.figure(
+                    "Money bid",
+                    "%.1f%% of a counter with the same hold, with no campaign counted above it",
+                    100 * report.delivery().total().moneyBidShare());
+            console.figure(
+                    "Furthest lead",
+                    "%.1f%% of a paced campaign's budget ahead of its plan",
+                    100 * report.delivery().total().lead());
         });
     }
 
