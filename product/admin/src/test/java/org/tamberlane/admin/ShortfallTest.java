@@ -45,6 +45,9 @@ class ShortfallTest extends ApiTest {
         assertThat(shortfall().get("heading_for").asText()).isEqualTo(headingFor);
         assertThat(shortfall().get("budget").asText()).isEqualTo("3000.00");
         assertThat(shortfall().get("cause").asText()).isEqualTo("daily_budget");
+        api.setWallTime(START.plus(Duration.ofHours(1)));
+        assertThat(shortfall().get("detail").asText())
+                .endsWith("Its daily budget is too low for the days that are left.");
     }
 
     @Test
@@ -52,6 +55,19 @@ class ShortfallTest extends ApiTest {
         api.patch("a", "{\"pacing\": \"flight\", \"total_budget\": 500, \"end_time\": \"2020-01-09T00:00:00Z\"}")
                 .expect(200);
         assertThat(shortfall()).isEmpty();
+    }
+
+    /** Noon to 18:00 has 7.38 of the 14.15 parts of typical traffic that the day has left. */
+    @ParameterizedTest
+    @CsvSource({"80, 0.38", "208,"})
+    void itsPaceSoFarIsCarriedOnAlongTypicalTraffic(int count, String headingFor) {
+        api.patch("a", "{\"daily_budget\": 1}").expect(200);
+        var wins = new TestWins(api);
+        for (int i = 0; i < count; i++) {
+            wins.add("a", "one", 2_500_000);
+        }
+        api.setWallTime(START.plus(Duration.ofHours(6)));
+        assertThat(shortfall().path("heading_for").asText(null)).isEqualTo(headingFor);
     }
 
     private JsonNode shortfall() {

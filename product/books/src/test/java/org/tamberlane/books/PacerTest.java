@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message.Renewal;
@@ -38,6 +39,29 @@ class PacerTest {
 
         story.put(Story.campaign(2));
         assertSums(0, false);
+    }
+
+    @Test
+    void onlyTodaysMarkIsKeptAndItOutlivesASnapshot() throws IOException {
+        var mark = new PlanMark(1, 2, 3, 4, 5);
+        story.apply(new Command.MarkPlan(0, story.book().today().epochDay() - 1, mark));
+        assertThat(story.book().today().planMark()).as("yesterday's").isNull();
+        story.apply(new Command.MarkPlan(0, story.book().today().epochDay(), mark));
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        assertThat(story.book().today().planMark()).isEqualTo(mark);
+    }
+
+    @Test
+    void aRecallEndsOnlyTheGenerationThatItNames() {
+        story.holder().want(4);
+        var recall = new Command.Recall(0, story.book().listing().generation());
+        story.apply(recall);
+        story.apply(recall);
+        assertThat(story.book().listing().generation()).isEqualTo(recall.generation() + 1);
+        assertSums(0, false);
+        assertThat(story.book().today().heldNanoUsd())
+                .as("until it is returned")
+                .isEqualTo(4 * DOLLAR);
     }
 
     /** An urgent want makes the campaign scarce, and the other kind lets it rest. */

@@ -3,6 +3,7 @@ package org.tamberlane.delivery.cases;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.ObjIntConsumer;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
@@ -74,8 +75,8 @@ final class PlanCases {
             }
         }
         lines.add(winner("300 matches a second at $20", 100, 2_000, 300));
-        lines.add(winner("300 matches a second, notices after 10 s", 100, 250, 300));
-        lines.getLast().meanNoticeMillis = 10_000;
+        lines.add(winner("300 matches a second, notices after 20 s", 100, 250, 300));
+        lines.getLast().meanNoticeMillis = 20_000;
         market.write(lines);
         Line late = winner("300 matches a second from the tenth second", 100, 250, 0);
         market.write(List.of(late));
@@ -130,7 +131,7 @@ final class PlanCases {
             line.pacing = pacing;
             line.region = 0;
             market.write(List.of(line));
-            long slowest = 0;
+            var waits = new LongSummaryStatistics();
             for (int round = 0; round < 10; round++) {
                 market.run(3_000 + Market.STEP_MILLIS * market.random.nextInt(10));
                 line.paused = true;
@@ -146,10 +147,11 @@ final class PlanCases {
                 for (long bids = line.bids; line.bids == bids && market.millis() - start < 10_000; ) {
                     market.run(Market.STEP_MILLIS);
                 }
-                slowest = Math.max(slowest, market.millis() - start);
+                waits.accept(market.millis() - start);
                 line.matchesPerSecond = 0;
             }
-            figures.put("ms from the commit to the first bid, slowest of ten, " + Json.name(pacing), slowest);
+            figures.put("ms from the commit to the first bid, slowest of ten, " + Json.name(pacing), waits.getMax());
+            figures.put("ms from the commit to the first bid, mean, " + Json.name(pacing), waits.getAverage());
         }
     }
 

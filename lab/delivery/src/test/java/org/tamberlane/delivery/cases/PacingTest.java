@@ -26,7 +26,10 @@ class PacingTest {
     @Test
     void afterAnOutageItSpreadsWhatIsLeft() {
         Figures figures = Case.OUTAGE.run(SIZE);
-        assertThat(named(figures, "furthest")).hasSize(18).allMatch(percent -> percent <= 1.5);
+        assertThat(named(figures, "furthest behind")).hasSize(9).allMatch(percent -> percent <= 0.5);
+        assertThat(named(figures, "furthest ahead, $1,000")).hasSize(3).allMatch(percent -> percent <= 1.5);
+        // The pages that stand ready are 1.4% of so small a budget, and come on top of its lead.
+        assertThat(named(figures, "furthest ahead, $50")).hasSize(6).allMatch(percent -> percent <= 2.25);
     }
 
     @Test
@@ -41,7 +44,10 @@ class PacingTest {
     void aCampaignKeepsToItsPlanFromTheStartWhileLeadersDie(int bidders, int seconds, double mostPercent) {
         Figures figures = Case.COLD_START.run(new Case.Size(bidders, 20, seconds, 7));
         assertThat(named(figures, "furthest")).hasSize(18).allMatch(percent -> percent <= mostPercent);
-        assertThat(named(figures, "longest pause")).hasSize(9).allMatch(pause -> pause < 60);
+        // Slow notices look like lost bids at first, and the wins that then turn up must be waited out.
+        assertThat(figures.byName().remove("longest pause in seconds, 300 matches a second, notices after 20 s"))
+                .isLessThan(120);
+        assertThat(named(figures, "longest pause")).hasSize(8).allMatch(pause -> pause < 60);
     }
 
     /** A plan gives up 0.4% as soon as any bid is really lost. */
@@ -72,9 +78,14 @@ class PacingTest {
                         it -> assertThat(it).isGreaterThan(98));
     }
 
+    /** The grant's commit takes 100 ms here, between two waits of up to 100 ms for a renewal and one for an entry. */
     @Test
     void aCampaignThatIsResumedInACrowdBidsAtOnce() {
-        assertThat(named(Case.RESUMED_IN_CROWD.run(SIZE), "ms")).hasSize(2).allMatch(millis -> millis <= 300);
+        Figures figures = Case.RESUMED_IN_CROWD.run(SIZE);
+        assertThat(named(figures, "ms from the commit to the first bid, mean"))
+                .hasSize(2)
+                .allMatch(millis -> millis <= 300);
+        assertThat(named(figures, "ms")).allMatch(millis -> millis <= 350);
     }
 
     /** The hour before midnight typically has 54% of the two hours' traffic, and the daily budget is 83% of the total. */

@@ -16,8 +16,10 @@ import org.tamberlane.campaign.json.Json;
 /**
  * Says that a campaign will not spend its budget, and what it is heading for. A {@code flight} is judged by its total
  * budget, and any other campaign by today's.
+ *
+ * @param isCapped its daily budget would keep it short too, whatever the cause
  */
-record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Cause cause) {
+record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Cause cause, boolean isCapped) {
     enum Cause {
         DAILY_BUDGET("Its daily budget is too low for the days that are left."),
         HELD_BIDS("Too much of its money waits on bids that lose. Bid higher, or give it more time."),
@@ -55,14 +57,15 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         double least = Math.min(byDays, Math.min(byHold, byPace));
 
         long budget = total == null ? Math.min(money.budget(), money.total()) : total.nanoUsd();
-        double headingFor = least + (double) (total == null ? 0 : total.nanoUsd() - money.total());
-        if (headingFor >= SPENT_SHARE * (double) budget || (double) budget - headingFor < (double) money.bid()) {
+        long before = total == null ? 0 : total.nanoUsd() - money.total();
+        double enough = Math.min(SPENT_SHARE * (double) budget, (double) (budget - money.bid())) - (double) before;
+        if (least >= enough) {
             return Optional.empty();
         }
         Cause cause =
                 least >= SPENT_SHARE * byDays ? Cause.DAILY_BUDGET : least == byHold ? Cause.HELD_BIDS : Cause.FEW_WINS;
-        return Optional.of(new Shortfall(
-                total != null, budget, cents((long) headingFor).unscaledValue().longValue() * 10_000_000, cause));
+        long headingFor = cents(before + (long) least).movePointRight(9).longValue();
+        return Optional.of(new Shortfall(total != null, budget, headingFor, cause, byDays < enough));
     }
 
     void writeTo(ObjectNode json) {
@@ -72,7 +75,9 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
                 cents(headingForNanoUsd),
                 cents(budgetNanoUsd),
                 ofTotal ? "by its end" : "today",
-                cause.explanation);
+                isCapped && cause != Cause.DAILY_BUDGET
+                        ? cause.explanation + " " + Cause.DAILY_BUDGET.explanation
+                        : cause.explanation);
         json.putObject("shortfall")
                 .put("period", ofTotal ? "flight" : "day")
                 .put("budget", Money.format(budgetNanoUsd))

@@ -29,10 +29,8 @@ public final class DemandPacer implements Pacer {
     /** A want is normally seen as it arrives. This sweep finds those that a lost entry or an earlier leader left. */
     private static final long SWEEP_MILLIS = 1_000;
 
-    /** A campaign stays scarce this long after its last shortage, unless this many bids come free. */
+    /** A campaign stays scarce this long after its last shortage, unless a page for every holder comes free. */
     private static final long SCARCE_MILLIS = 10_000;
-
-    private static final int PLENTY_BIDS = 3_000;
 
     private static final int LUMP_BIDS = 8;
 
@@ -78,8 +76,7 @@ public final class DemandPacer implements Pacer {
             if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
                 continue;
             }
-            standingBids.lookAt(book);
-            long roomNanoUsd = throttles.roomNanoUsd(book, state.timeline());
+            long roomNanoUsd = roomNanoUsd(book, state);
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else {
@@ -130,7 +127,15 @@ public final class DemandPacer implements Pacer {
         return marks;
     }
 
+    /** How much more the campaign may lease now, by its budgets and its pacing. */
+    private long roomNanoUsd(CampaignBook book, ShardState state) {
+        Throttle.Limit limit = throttles.forGrant(book, state.timeline());
+        standingBids.check(book, limit, state.timeline());
+        return Math.min(book.freeNanoUsd(book.today()), limit.roomNanoUsd());
+    }
+
     private void sweep(ShardState state) {
+        throttles.forgetSchedules();
         sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
         for (CampaignBook book : state.campaigns()) {
             if (book.isWanted() && restingAtChange.getOrDefault(book.number(), -1) != book.changeCount()) {
@@ -150,11 +155,12 @@ public final class DemandPacer implements Pacer {
     }
 
     private Need divide(CampaignBook book, ShardState state, List<Command> marks) {
-        long room = throttles.roomNanoUsd(book, state.timeline());
+        long room = roomNanoUsd(book, state);
         long free = book.freeNanoUsd(book.today());
         long bid = book.terms().bidNanoUsd();
         boolean scarce = book.listing().scarce();
-        if (room == 0 && free >= PLENTY_BIDS * bid && !scarce) {
+        boolean hasPlenty = free / Math.max(1, bid) > StandingBids.PAGE_BIDS * fleet.holders();
+        if (room == 0 && hasPlenty && !scarce) {
             // Only its pacing holds it back, and has nothing to let out yet.
             return book.isWanted() ? Need.ANOTHER_TURN : Need.NONE;
         }
@@ -168,11 +174,11 @@ public final class DemandPacer implements Pacer {
         share(book, false, standing, room - urgent, room);
 
         long now = state.timeline().ledgerMillis();
-        boolean budgetIsTheLimit = free < PLENTY_BIDS * bid || room >= free;
+        boolean budgetIsTheLimit = !hasPlenty || room >= free;
         if (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit) {
             lastShortageMillis.put(book.number(), now);
             scarce = true;
-        } else if (free >= PLENTY_BIDS * bid || now - lastShortageMillis.get(book.number()) >= SCARCE_MILLIS) {
+        } else if (hasPlenty || now - lastShortageMillis.get(book.number()) >= SCARCE_MILLIS) {
             scarce = false;
         }
         if (scarce != book.listing().scarce()) {

@@ -18,7 +18,7 @@ final class Throttle {
     private static final double LEAD_SHARE = 0.005;
 
     /** It is also this long of the plan, since money takes a while to reach a request. */
-    private static final double LEAD_MILLIS = 4_000;
+    private static final double LEAD_MILLIS = 6_000;
 
     /** The next bids may all win. So however few have, only this many leads are out, unless the plan needs more. */
     private static final double MOST_LEADS_OUT = 6;
@@ -31,22 +31,25 @@ final class Throttle {
 
     private static final long QUIET_START_MILLIS = 3_000;
 
-    /** The pages stay until the campaign is half its lead ahead, or one lead for each so many holders if that is more. */
+    /**
+     * The pages stay until the campaign is half its lead ahead. They take long to lay out again in a large fleet, so a
+     * campaign that has mostly been slow may use a lead for each so many holders.
+     */
     private static final double HOLDERS_PER_LEAD = 150;
 
     /** A piece lasts for the geometric mean of this and the time that is left: 30 s of a day, 1 s of two minutes. */
     private static final double SHORTEST_PIECE_MILLIS = 10;
-
-    /** Each grant costs the log the same whatever its size, so money is let out in lumps of this long of the plan. */
-    private static final double LUMP_MILLIS = 1_500;
 
     private final PlanMark mark;
     private final long untilMillis;
     private final double lead;
     private final boolean isLong;
 
-    /** While its expected charges are about this low, the campaign has too few matches to keep up with its plan. */
-    private final double quietLevel;
+    /** What it would have been charged at half its plan's speed since it opened, or by its plan if that is less. */
+    private final double atHalfSpeed;
+
+    /** The part of the plan that is only leased so far. */
+    private final double unspent;
 
     /** @param last the day's latest mark */
     Throttle(DayMoney money, BiddingHours hours, @Nullable PlanMark last) {
@@ -62,17 +65,18 @@ final class Throttle {
         long millis = (long) Math.sqrt(SHORTEST_PIECE_MILLIS * (millisLeft < 1 ? LONG_PLAN_MILLIS : millisLeft));
         double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - planned);
         double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
+        lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
         double ahead = Math.max(ahead(from, now), (double) (money.charged() - planned));
         mark = new PlanMark(now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis);
         untilMillis = now + millis;
-        lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
 
         double openMillis = hours.millisLeftAt(money.openedMillis());
         double goneShare = 1 - hours.trafficInLast(millisLeft) / Math.max(1, hours.trafficInLast(openMillis));
         double opening = (double) money.chargedWhenOpened();
-        double atHalfSpeed = opening + goneShare * ((double) planned + plan.goalNanoUsd() - opening) / 2;
+        atHalfSpeed =
+                Math.min((double) planned, opening + goneShare * ((double) planned + plan.goalNanoUsd() - opening) / 2);
+        unspent = Math.max(0, (double) planned - rates.expectedNanoUsd(money));
         isLong = openMillis >= LONG_PLAN_MILLIS;
-        quietLevel = Math.min((double) planned, atHalfSpeed);
     }
 
     PlanMark mark() {
@@ -82,7 +86,10 @@ final class Throttle {
     /** Whether it is time for a new piece. One that the charges have overrun would stop the bidding until its end. */
     boolean isOver(DayMoney money) {
         long now = money.wallMillis();
-        return !covers(now) || (double) (money.charged() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
+        boolean hasBegun = mark.firstBidMillis() == 0 && money.used() > 0;
+        return !covers(now)
+                || hasBegun
+                || (double) (money.charged() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
     }
 
     /**
@@ -97,21 +104,26 @@ final class Throttle {
         long now = money.wallMillis();
         WinRates rates = WinRates.of(money, mark);
         double share = rates.chargedShare();
-        double undecided = rates.undecided(money);
         double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money, rates);
-        double byPlan = (planned + permittedLead(now) - (double) money.charged()) / weight(share) - undecided;
+        double byPlan =
+                (planned + permittedLead(now) - (double) money.charged()) / weight(share) - rates.undecided(money);
 
-        double learnedShare = Math.min(1, (double) mark.biddingMillisAt(now) / WinRates.LEARNING_MILLIS);
-        double quietLeads = Math.max(0.5, learnedShare * (double) holders / HOLDERS_PER_LEAD);
-        boolean isQuiet = isLong && (double) money.charged() + share * undecided <= quietLevel + quietLeads * lead;
-        double pages = isQuiet ? (double) money.bid() * StandingBids.PAGE_BIDS * (double) holders : 0;
-        double most = Math.max(byPlan, pages);
+        double openShare = Math.min(1, (double) (now - money.openedMillis()) / WinRates.LEARNING_MILLIS);
+        double quietLevel = Math.max(
+                planned - unspent + lead / 2, atHalfSpeed + lead * openShare * (double) holders / HOLDERS_PER_LEAD);
+        boolean isQuiet = isLong && rates.expectedNanoUsd(money) <= quietLevel;
+        double pages = (double) money.bid() * StandingBids.PAGE_BIDS * (double) holders;
+        double standing = isQuiet ? Math.max(pages, 2 * lead) : 0;
+        // The count of holders may be a fifth short, and one that meets a crowd must still be refilled.
+        double most = Math.max(byPlan, isQuiet ? Math.max(1.25 * pages, standing) : 0);
 
         double leased = (double) money.leased();
         double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
+        // Each grant costs the log the same whatever its size, so money is let out in lumps.
+        double lump = LEAD_MILLIS / 4 * mark.perMilli() / weight(share);
         return new Limit(
-                (long) Math.max(Math.min(byPlan, 2 * lead / weight(share)), pages),
-                room < LUMP_MILLIS * mark.perMilli() / weight(share) ? 0 : (long) room,
+                (long) Math.max(Math.min(byPlan, 2 * lead / weight(share)), standing),
+                room < lump ? 0 : (long) room,
                 isLong && share * (leased - most) > 2 * lead);
     }
 
@@ -137,9 +149,12 @@ final class Throttle {
         return Math.max(0, (double) mark.aheadNanoUsd() - risen / 2);
     }
 
-    /** The plan rises only as far as the campaign has used it, so a quiet spell saves up no burst. */
+    /**
+     * The plan rises only as far as the campaign has used it, so a quiet spell saves up no burst. Leased money counts as
+     * used, or what waits at idle bidders would starve the busy ones.
+     */
     private static double planned(PlanMark mark, DayMoney money, WinRates rates) {
-        double expected = (double) money.charged() + rates.chargedShare() * rates.undecided(money);
+        double expected = rates.expectedNanoUsd(money);
         long biddingMillis = mark.biddingMillisAt(money.wallMillis());
         if (mark.firstBidMillis() > 0 && biddingMillis < WinRates.LEARNING_MILLIS && rates.noticedShare() < 1) {
             // The first marks took every bid as won, and so planned too much.

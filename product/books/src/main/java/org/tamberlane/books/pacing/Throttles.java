@@ -12,9 +12,8 @@ import org.tamberlane.books.state.Timeline;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.wire.Format;
 
-/** Says how much each campaign may lease now, by its budgets and its pacing, and has the books mark each plan. */
+/** Says how much each campaign may lease now, by its pacing, and has the books mark each plan. */
 final class Throttles {
-    private static final int MOST_SCHEDULES = 10_000;
     private static final Throttle.Limit UNPACED = new Throttle.Limit(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
     /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
@@ -29,14 +28,14 @@ final class Throttles {
         this.fleet = fleet;
     }
 
-    long roomNanoUsd(CampaignBook book, Timeline timeline) {
-        return Math.min(
-                book.freeNanoUsd(book.today()), limit(book, timeline, true).roomNanoUsd());
+    /** The limit to grant by. */
+    Throttle.Limit forGrant(CampaignBook book, Timeline timeline) {
+        return limit(book, timeline, true);
     }
 
-    /** The most that its pacing lets a campaign keep ready, over the whole fleet. */
-    long standingNanoUsd(CampaignBook book, Timeline timeline) {
-        return limit(book, timeline, false).standingNanoUsd();
+    /** About the same, and adds no mark to the log for an idle campaign. */
+    Throttle.Limit peek(CampaignBook book, Timeline timeline) {
+        return limit(book, timeline, false);
     }
 
     /** Hands over the marks and recalls that are due. */
@@ -67,7 +66,9 @@ final class Throttles {
         if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
             return latest.throttle;
         }
-        BiddingHours hours = sameTerms ? latest.hours : hours(book);
+        BiddingHours hours = sameTerms
+                ? latest.hours
+                : hoursBySchedule.computeIfAbsent(BiddingHours.Schedule.of(book), BiddingHours::new);
         PlanMark last = sameDay ? latest.throttle.mark() : book.today().planMark();
         var throttle = new Throttle(money, hours, last);
         byCampaign.put(
@@ -79,10 +80,8 @@ final class Throttles {
         return throttle;
     }
 
-    private BiddingHours hours(CampaignBook book) {
-        if (hoursBySchedule.size() > MOST_SCHEDULES) {
-            hoursBySchedule.clear();
-        }
-        return hoursBySchedule.computeIfAbsent(BiddingHours.Schedule.of(book), BiddingHours::new);
+    /** Campaigns that start a day together share their hours. This lets go of those that nobody uses any more. */
+    void forgetSchedules() {
+        hoursBySchedule.clear();
     }
 }

@@ -42,6 +42,11 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
         return Math.max(0, (double) money.used() + bid - ((double) money.resolved() + bid) / noticedShare);
     }
 
+    /** What the day has been charged, and will be for the bids that were made. */
+    double expectedNanoUsd(DayMoney money) {
+        return (double) money.charged() + chargedShare() * undecided(money);
+    }
+
     /** Bidding all that is free for so long leaves this share of a budget unspent. */
     record Round(double millis, double unspentShare) {}
 

@@ -56,6 +56,9 @@ public final class Format {
     /** The pacer may recall a generation, and a pause keeps the standing bids. */
     public static final int PACER_RECALLS = 4;
 
+    /** A listing may have more than 512 standing bids. */
+    public static final int MORE_STANDING_BIDS = 4;
+
     // Stored bytes
 
     /** The win rows of one entry are written as differences from the one before, and allotments have no records. */
