@@ -31,7 +31,7 @@ Only the last was built.
   It is charged from free money, or else written off, and then the spooled copy charges it with a correction. Watermarks had no such case.
 - **Claims stand for 30 s**, where a watermark stood for 10. They now cost only their own money, and a restarted bidder needs the time to read its spool. It withdraws
   the old process's claims only once it has read all of it.
-- **A withdrawal gets no answer**, so it is said ten times. The first version said it once. We suspected that when a simulator seed with 39% loss held money 32 s after a lease expired,
+- **A withdrawal gets no answer**, so it is said many times. The first version said it once. We suspected that when a simulator seed with 39% loss held money 32 s after a lease expired,
   but that seed failed just the same afterwards: the check did not yet allow for wins that were really waiting.
 - **Kept money is checked every 5 s of ledger time.** At first only a closing did that. But once the window has grown, no period closes for as long as it grew by,
   so money stayed held after its claims had ended. Three fresh simulator seeds at `086ad56` showed it, such as 12060063981252. Such a check is not noted as a closing,
@@ -76,6 +76,11 @@ All 13 of its claims were lost. There were three causes:
 | **Bidder and broker each repeat the newest, and the bidder moves its own stamp on by a millisecond** | Chosen. No format changes, and the leader logs no repeat of what the books have |
 
 The simulator's check now takes 10 s as connected, as the docs do. It had taken 6.5 s.
+
+The repeating brought a fault of its own, which a failover run on real processes found: money stayed held for 53 s of the 50 allowed. After the heal a bidder moved to another
+broker, and withdrew its claims there. The broker that it had left went on repeating the old ones. The books forget a taker that withdraws, so they took those for new, and kept
+them for 30 s. The leader now remembers withdrawals, and a bidder repeats one for 20 s in case the leader changes. Random seeds had missed it: their few wins are all named, so stale
+claims came to nothing. `OverdueWinsTest` now has the case, with 2,000 wins.
 
 ## Claims for wins on record
 

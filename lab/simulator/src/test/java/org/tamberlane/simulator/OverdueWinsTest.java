@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,7 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.world.BidderNode;
@@ -169,6 +172,39 @@ class OverdueWinsTest {
         assertThat(spend().totals().wins()).isOne();
         spoolTheWin(NOTICES);
         run(ofSeconds(25));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    @Test
+    void withdrawnClaimsAreNotBroughtBackByABrokerThatTheBidderHasLeft() {
+        setBudget(100_000);
+        List<Bid> bids = new ArrayList<>();
+        while (bids.size() < 4 * Claims.MOST_LISTED) {
+            IntStream.range(0, 20)
+                    .mapToObj(_ -> bidder.bid(ID))
+                    .filter(Objects::nonNull)
+                    .forEach(bids::add);
+            run(Duration.ofMillis(10));
+        }
+        setBudget(0);
+        // Too many to be named, so the ledger can't tell that they are on record.
+        List<Bid> winners = bids.subList(0, 2 * Claims.MOST_LISTED);
+        Runnable notifyAll =
+                () -> winners.forEach(bid -> bidder.take(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0), _ -> {}));
+        notifyAll.run();
+        run(ofSeconds(1));
+        world.network().addFilter(NOTICES);
+        notifyAll.run();
+        run(ofSeconds(40));
+        assertThat(spend().heldNanoUsd()).isPositive();
+
+        Node left = itsBroker;
+        world.network().add((from, to) -> from.equals(bidder) && to.equals(left));
+        run(ofSeconds(2));
+        world.network().removeFilter(NOTICES);
+        run(ofSeconds(10));
+
+        assertThat(bidder.disks()).allMatch(VirtualDisk::isEmpty);
         assertThat(spend().heldNanoUsd()).isZero();
     }
 

@@ -168,6 +168,22 @@ class LeaderTest {
     }
 
     @Test
+    void repeatsThatCanChangeNothingAreAnsweredButNotLogged() {
+        Story.Holder holder = story.holder().want(4);
+        var first = new Notice(Notice.Kind.WIN, holder.bid(), 1, 0);
+        var repeated = new Notice(Notice.Kind.WIN, holder.bid(), 1, 0);
+        var priced = new Notice(Notice.Kind.WIN, holder.bid(), 1, 0);
+        story.notify(repeated);
+        story.notify(new Notice(Notice.Kind.UNPRICED_WIN, priced.bid(), Story.DOLLAR, 0));
+
+        leader.receive("broker", new Notices(0, 1, List.of(first, repeated, priced, repeated)));
+
+        assertThat(pollFor(100, true))
+                .contains(new Command.Settle("broker", new Notices(0, 1, List.of(first, priced))));
+        assertThat(sent).containsExactly(new Receipts(0, 1, Collections.nCopies(4, Receipt.SAVED), 2));
+    }
+
+    @Test
     void spoolsGetAnEighthWhileOtherWinsAreWaiting() {
         story.pass(61_000);
         var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);

@@ -81,6 +81,12 @@ final class NoticeMutants {
                                         "lasting + Math.max(0, change) * seconds,"))
                         .in(Scenario.OVERLOAD),
                 new Mutant(
+                        "the leader leaves out only wins that are on record",
+                        new Edit(
+                                OUTCOMES,
+                                "&& won.contains(bid) && !unpriced.contains(bid)",
+                                "&& !unpriced.contains(bid)")),
+                new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(
                                         "escrow/notice/InheritedSpool",

@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
@@ -26,7 +27,11 @@ final class Backlog {
     private final List<Command.OpenLease> opens = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedMap<Long, Claims> claimsByTaker = new LinkedHashMap<>();
-    final NoticeBacklog notices = new NoticeBacklog();
+    final NoticeBacklog notices;
+
+    Backlog(ShardState state) {
+        notices = new NoticeBacklog(state);
+    }
 
     void add(String peer, Open open) {
         if (opens.size() < MOST_OPENS) {

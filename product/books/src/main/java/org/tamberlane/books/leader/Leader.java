@@ -51,7 +51,8 @@ public final class Leader {
     private final Pacer pacer;
     private final Outbox outbox;
     private final LedgerClock clock;
-    private final Backlog backlog = new Backlog();
+    private final Backlog backlog;
+    private final NeededClaims neededClaims;
     private final EntryFlow flow;
     private final Deque<List<BatchId>> batchesByEntryInFlight = new ArrayDeque<>();
     private final Map<String, Command.WallTime> wallTimeByReplica = new LinkedHashMap<>();
@@ -60,6 +61,8 @@ public final class Leader {
     public Leader(Books books, WinSearch.Log winLog, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
         this.overdueWins = new OverdueWins(state, winLog, outbox);
+        this.backlog = new Backlog(state);
+        this.neededClaims = new NeededClaims(state);
         this.pacer = pacer;
         this.outbox = outbox;
         this.clock = new LedgerClock(nowNanos);
@@ -78,7 +81,7 @@ public final class Leader {
             case Renewal renewal -> receive(peer, renewal);
             case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
             case Notices notices -> backlog.notices.add(new Command.Settle(peer, notices));
-            case Claims claims when state.isNews(claims) -> backlog.add(NeededClaims.of(claims, state));
+            case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }
@@ -138,7 +141,11 @@ public final class Leader {
     public void applied(List<Result> results) {
         for (Result result : results) {
             if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
-                outbox.send(answer.peer(), answer.message());
+                outbox.send(
+                        answer.peer(),
+                        answer.message() instanceof Message.Receipts receipts
+                                ? backlog.notices.complete(answer.peer(), receipts)
+                                : answer.message());
             }
         }
         completed();

@@ -2,23 +2,51 @@ package org.tamberlane.books.leader;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Message.Claims;
 
-/** Cuts a bidder's claims down to what the log needs. */
+/** Picks the claims that the log needs, and cuts them down. */
 final class NeededClaims {
-    private NeededClaims() {}
+    private static final int MOST_TAKERS = 10_000;
+
+    private final ShardState state;
+
+    /**
+     * The stamp of each taker's latest withdrawal. The books forget a taker that withdraws, and a broker that it has left
+     * goes on repeating its older claims.
+     */
+    private final SequencedMap<Long, Long> withdrawnByTaker = new LinkedHashMap<>();
+
+    NeededClaims(ShardState state) {
+        this.state = state;
+    }
+
+    Optional<Claims> of(Claims claims) {
+        if (!state.isNews(claims) || claims.stampMillis() < withdrawnByTaker.getOrDefault(claims.taker(), 0L)) {
+            return Optional.empty();
+        }
+        if (claims.isEmpty()) {
+            withdrawnByTaker.putLast(claims.taker(), claims.stampMillis());
+            if (withdrawnByTaker.size() > MOST_TAKERS) {
+                withdrawnByTaker.pollFirstEntry();
+            }
+        }
+        return Optional.of(cutDown(claims));
+    }
 
     /**
      * Leaves out the campaigns that don't exist, and the wins that are on record, as one is if its exchange has repeated
      * it at another bidder. An account stays listed, so that the claims have stood without a break.
      */
-    static Claims of(Claims claims, ShardState state) {
+    private Claims cutDown(Claims claims) {
         Map<AccountId, Long> settledNanoUsd = new HashMap<>();
         for (Bid bid : claims.bids()) {
             if (state.isSettled(bid)) {

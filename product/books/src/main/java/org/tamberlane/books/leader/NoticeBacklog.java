@@ -1,9 +1,12 @@
 package org.tamberlane.books.leader;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
@@ -29,10 +32,15 @@ final class NoticeBacklog {
     private final NoticeQueue<Command.Settle> wins = new NoticeQueue<>();
     private final NoticeQueue<Command.Settle> forwarded = new NoticeQueue<>();
     private final NoticeQueue<Command.Settle> losses = new NoticeQueue<>();
-    private final Set<BatchId> held = new HashSet<>();
+    private final Map<BatchId, KnownRepeats> held = new HashMap<>();
+    private final ShardState state;
 
     /** How many other wins may go before the next forwarded ones. */
     private int winsFirst;
+
+    NoticeBacklog(ShardState state) {
+        this.state = state;
+    }
 
     void add(Command.Settle batch) {
         switch (NoticeLane.of(batch.notices())) {
@@ -45,7 +53,13 @@ final class NoticeBacklog {
 
     /** Takes a part of the {@link OverdueWins}, which are bounded already. */
     void addOverdue(Command.Settle part) {
-        add(part, forwarded, Integer.MAX_VALUE);
+        forwarded.add(part.notices(), part);
+    }
+
+    /** The receipts for a batch as it came, from those for what was logged of it. */
+    Receipts complete(String peer, Receipts logged) {
+        return held.getOrDefault(new BatchId(peer, logged.batch()), KnownRepeats.NONE)
+                .addTo(logged);
     }
 
     /** The entry with these batches has been applied or has failed. */
@@ -80,8 +94,13 @@ final class NoticeBacklog {
     }
 
     private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
-        if (!batch.notices().notices().isEmpty() && queue.notices() < mostNotices && held.add(new BatchId(batch))) {
-            queue.add(batch.notices(), batch);
+        if (!batch.notices().notices().isEmpty()
+                && queue.notices() < mostNotices
+                && !held.containsKey(new BatchId(batch))) {
+            KnownRepeats repeats = KnownRepeats.in(batch.notices(), state);
+            held.put(new BatchId(batch), repeats);
+            Notices rest = repeats.leaveOutOf(batch.notices());
+            queue.add(rest, new Command.Settle(batch.peer(), rest));
         }
     }
 }

@@ -68,6 +68,15 @@ final class Outcomes {
                 && recent.get(notice.bid()) == null;
     }
 
+    boolean isMereRepeat(Notice notice) {
+        Bid bid = notice.bid();
+        return notice.kind() != Notice.Kind.FINAL_LOSS
+                && bid.stampMillis() >= timeline.oldestStampMillis()
+                && won.contains(bid)
+                && !unpriced.contains(bid)
+                && recent.get(bid) == null;
+    }
+
     boolean isSettled(Bid bid) {
         RecordedWin win = recent.get(bid);
         return win == null ? won.contains(bid) : !win.isWrittenOffAsLate();

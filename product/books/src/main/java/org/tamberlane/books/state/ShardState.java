@@ -244,6 +244,11 @@ public final class ShardState {
         return claimants.isNews(claims);
     }
 
+    /** Whether logging this notice now would only get it the receipt {@code SAVED}. No later entry can make it matter. */
+    public boolean isMereRepeat(Notice notice) {
+        return outcomes.isMereRepeat(notice) && epochs.shareCampaignOf(notice.bid());
+    }
+
     /** Whether this bid's win is surely on record, in a way that no held money could change. */
     public boolean isSettled(Bid bid) {
         return outcomes.isSettled(bid);

@@ -19,7 +19,8 @@ final class ClaimSender {
     /** Every replica logs them, so longer claims go less often: at most 2.5 s apart. */
     private static final long GAP_PER_ACCOUNT_NANOS = 2 * Terms.NANOS_PER_MILLI;
 
-    private static final int WITHDRAWALS = 10;
+    /** For 20 s or more. A broker that this bidder has left repeats its last claims for 15 s, perhaps to a new leader. */
+    private static final int WITHDRAWALS = 40;
 
     /** The ledger takes claims under any stamp that its brokers' permits can come to, which is further ahead still. */
     private static final long MOST_LEAD_MILLIS = 1_000;

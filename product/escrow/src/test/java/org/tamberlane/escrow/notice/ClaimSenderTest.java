@@ -42,7 +42,7 @@ class ClaimSenderTest {
         for (int second = 2; second < 60; second++) {
             tickAt(second * 1_000L);
         }
-        assertThat(sent.subList(1, sent.size())).hasSize(10).allMatch(Claims::isEmpty);
+        assertThat(sent.subList(1, sent.size())).hasSize(40).allMatch(Claims::isEmpty);
     }
 
     @Test
