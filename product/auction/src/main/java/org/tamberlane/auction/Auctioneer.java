@@ -160,7 +160,7 @@ public final class Auctioneer<T> {
     private @Nullable NoBidReason auction(int imp, ExchangeSettings exchange, int position) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
         work.add(opportunity.listed / 4);
-        candidates.startImp();
+        candidates.startImp(imp);
         for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
             bid.propose(campaign, position);
             if (buyer.reserve(bid)) {

@@ -77,7 +77,7 @@ final class Losers<T> {
             opportunity.select(opportunity.request.imps.get(picks.getInt(pick)));
             int weight = (int) Math.min((long) picks.getInt(pick + 1) * stride, Integer.MAX_VALUE);
             int winner = picks.getInt(pick + 2);
-            candidates.startImp();
+            candidates.startImp(picks.getInt(pick));
             for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
                 if (campaign.slot != winner) {
                     boolean outbid = winner != NO_WINNER

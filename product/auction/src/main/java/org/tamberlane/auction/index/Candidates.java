@@ -50,9 +50,8 @@ public final class Candidates<T> {
         return postings;
     }
 
-    /** Starts on the imp that the opportunity has selected. */
-    public void startImp() {
-        signature = Signature.of(opportunity);
+    /** Starts on the imp that the opportunity has selected, which has this place in the request. */
+public void startImp(int imp) { signature = keys.signatureOf(imp);
         leastPrice = Rank.lowest(opportunity.lowestFloorCpmNanoUsd());
         tied.clear();
         for (int layer = 0; layer < layers.length; layer++) {

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.index;
 
+import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Context;
@@ -8,7 +9,7 @@ import org.tamberlane.auction.request.Marketplace;
 import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.rules.Opportunity;
 
-/** The keys to look up for all of a request's imps. Reused by one thread. */
+/** A request as the index sees it: the keys to look up for all its imps, and the tests on a posting. Reused by one thread. */
 final class RequestKeys {
     private final KeySet keys = new KeySet();
     private final Fingerprints fingerprints = new Fingerprints();
@@ -19,7 +20,7 @@ final class RequestKeys {
     /** Pairs come last, and no fingerprint is of one. */
     private int countBeforePairs;
 
-    private boolean fingerprintsMarked;
+    private boolean fingerprintsMarked; private final long[] impSignatures = new long[Limits.IMPS]; private long signature;
 
     void read(Opportunity opportunity) {
         BidRequest request = opportunity.request;
@@ -27,10 +28,10 @@ final class RequestKeys {
         Place place = context.place();
         fingerprintsMarked = false;
         keys.clear();
-        boolean anyOpen = false;
+        boolean anyOpen = false; signature = 0;
         for (int i = 0; i < request.imps.size(); i++) {
             Imp imp = request.imps.get(i);
-            anyOpen |= !request.marketplace(imp).dealsOnly;
+            opportunity.select(imp); impSignatures[i] = Signature.of(opportunity); signature |= impSignatures[i]; anyOpen |= opportunity.hasOpenAuction();
             addDeals(imp.marketplace);
         }
         addDeals(request.sharedMarketplace);
@@ -53,7 +54,12 @@ final class RequestKeys {
         countToLookUp = anyOpen ? keys.size() : dealCount;
     }
 
-    int count() {
+    /** The {@link Signature}s of all the imps together. */
+long signature() { return signature; }
+
+long signatureOf(int imp) { return impSignatures[imp]; }
+
+int count() {
         return countToLookUp;
     }
 
