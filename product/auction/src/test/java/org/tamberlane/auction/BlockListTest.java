@@ -5,6 +5,7 @@ import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -176,6 +177,21 @@ class BlockListTest {
         assertThat(market.bids(BANNER_IMP, "'bapp':[" + others + "'1']")).isTrue();
         assertThat(market.answer(BANNER_IMP, "'bapp':[" + others + "'https://apps.apple.com/us/app/id12345']"))
                 .isEqualTo("NO_FUNDED_MATCH");
+    }
+
+    @Test
+    void aUrlMeansTheSameEachTimeAmongMoreThanAreRemembered() {
+        Market market = advertising("bad.example");
+        var random = new Random(3);
+        for (int i = 0; i < 30_000; i++) {
+            int page = random.nextInt(12_000);
+            String entry = List.of("good.example/", "bad.example/", "a.example/ bad.example/", "bad*/")
+                            .get(page % 4)
+                    + page;
+            assertThat(market.bids(BANNER_IMP, "'badv':['" + entry + "']"))
+                    .as(entry)
+                    .isEqualTo(page % 4 == 0);
+        }
     }
 
     @Test

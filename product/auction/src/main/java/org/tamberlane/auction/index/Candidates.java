@@ -51,7 +51,8 @@ public final class Candidates<T> {
     }
 
     /** Starts on the imp that the opportunity has selected, which has this place in the request. */
-public void startImp(int imp) { signature = keys.signatureOf(imp);
+    public void startImp(int imp) {
+        signature = keys.signatureOf(imp);
         leastPrice = Rank.lowest(opportunity.lowestFloorCpmNanoUsd());
         tied.clear();
         for (int layer = 0; layer < layers.length; layer++) {

@@ -1,10 +1,10 @@
 package org.tamberlane.auction.index;
 
-import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Marketplace;
 import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.rules.Opportunity;
@@ -20,7 +20,9 @@ final class RequestKeys {
     /** Pairs come last, and no fingerprint is of one. */
     private int countBeforePairs;
 
-    private boolean fingerprintsMarked; private final long[] impSignatures = new long[Limits.IMPS]; private long signature;
+    private boolean fingerprintsMarked;
+    private final long[] impSignatures = new long[Limits.IMPS];
+    private long signature;
 
     void read(Opportunity opportunity) {
         BidRequest request = opportunity.request;
@@ -28,19 +30,23 @@ final class RequestKeys {
         Place place = context.place();
         fingerprintsMarked = false;
         keys.clear();
-        boolean anyOpen = false; signature = 0;
+        boolean anyOpen = false;
+        signature = 0;
         for (int i = 0; i < request.imps.size(); i++) {
             Imp imp = request.imps.get(i);
-            opportunity.select(imp); impSignatures[i] = Signature.of(opportunity); signature |= impSignatures[i]; anyOpen |= opportunity.hasOpenAuction();
+            opportunity.select(imp);
+            impSignatures[i] = Signature.of(opportunity);
+            signature |= impSignatures[i];
+            anyOpen |= opportunity.hasOpenAuction();
             addDeals(imp.marketplace);
         }
         addDeals(request.sharedMarketplace);
         int dealCount = keys.size();
-        add(context.properties);
-        add(context.segments.ids);
+        keys.addAll(context.properties);
+        keys.addAll(context.segments.ids);
         keys.add(place.city);
-        add(place.regions);
-        add(context.categories);
+        keys.addAll(place.regions);
+        keys.addAll(context.categories);
         keys.add(place.country);
         keys.add(context.operatingSystem);
         keys.add(opportunity.exchange);
@@ -55,11 +61,15 @@ final class RequestKeys {
     }
 
     /** The {@link Signature}s of all the imps together. */
-long signature() { return signature; }
+    long signature() {
+        return signature;
+    }
 
-long signatureOf(int imp) { return impSignatures[imp]; }
+    long signatureOf(int imp) {
+        return impSignatures[imp];
+    }
 
-int count() {
+    int count() {
         return countToLookUp;
     }
 
@@ -80,12 +90,6 @@ int count() {
     private void addDeals(Marketplace marketplace) {
         for (int i = 0; i < marketplace.deals.size(); i++) {
             keys.add(marketplace.deals.get(i).key);
-        }
-    }
-
-    private void add(KeySet set) {
-        for (int i = 0; i < set.size(); i++) {
-            keys.add(set.get(i));
         }
     }
 }

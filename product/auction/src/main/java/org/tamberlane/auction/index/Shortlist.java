@@ -71,7 +71,9 @@ final class Shortlist {
         }
         sieve.countListed(1);
         long signature = postings.signature(at);
-        if (Signature.overlap(signature, keys.signature()) && !layer.isReplaced(postings.slot(at)) && ((signature & Signature.HAS_FINGERPRINTS) == 0
+        if (Signature.overlap(signature, keys.signature())
+                && !layer.isReplaced(postings.slot(at))
+                && ((signature & Signature.HAS_FINGERPRINTS) == 0
                         || keys.pass(postings.fingerprints(postings.ordinal(at))))) {
             if (size == ordinals.length) {
                 ordinals = Arrays.copyOf(ordinals, 2 * size);

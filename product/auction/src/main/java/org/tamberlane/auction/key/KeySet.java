@@ -61,6 +61,12 @@ public final class KeySet {
         keys[size++] = key;
     }
 
+    public void addAll(KeySet other) {
+        for (int i = 0; i < other.size; i++) {
+            add(other.keys[i]);
+        }
+    }
+
     /** The number of keys, which counts repeats only among the first few. */
     public int size() {
         return size;

@@ -19,9 +19,7 @@ public final class Sites {
     public boolean addBlockable(Text page, KeySet keys) {
         own.clear();
         if (Kind.PROPERTY.addPlainWithParents(page, own) && !mayBeCopy(page)) {
-            for (int i = 0; i < own.size(); i++) {
-                keys.add(own.get(i));
-            }
+            keys.addAll(own);
             return true;
         }
         List<String> hosts = PropertyNames.hostsOfPage(Kind.untidyStart(page));

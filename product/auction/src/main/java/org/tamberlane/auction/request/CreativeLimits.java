@@ -7,6 +7,7 @@ import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.key.ParsedAddresses;
 
 /** What a request demands of the creatives for all its imps. */
 public final class CreativeLimits {
@@ -19,6 +20,8 @@ public final class CreativeLimits {
     public final KeySet blockedApps = new KeySet();
     public final KeySet allowedLanguages = new KeySet();
     public int categoryTaxonomy;
+
+    private final ParsedAddresses addresses = new ParsedAddresses();
 
     void clear() {
 
@@ -58,7 +61,8 @@ public final class CreativeLimits {
                 continue;
             }
             in.effort.spendOnParsing(entry, Integer.MAX_VALUE);
-            if (!kind.addUntidy(entry, keys, parents) || (loneValue && entry.find(',', 0) < entry.length())) {
+            if (!(kind == Kind.PROPERTY ? addresses.add(entry, keys) : kind.addUntidy(entry, keys, parents))
+                    || (loneValue && entry.find(',', 0) < entry.length())) {
                 in.raiseDoubt();
             }
         }
