@@ -63,10 +63,7 @@ final class LeaseMutants {
                         .under(Fault.FREEZE, Fault.CUT_NODE, Fault.CUT_LEDGER),
                 new Mutant(
                         "at most one step of ledger time is uncommitted",
-                        new Edit(
-                                "books/leader/EntryFlow",
-                                "noticesByEntryInFlight.size() < MOST_ENTRIES_IN_FLIGHT",
-                                "true"),
+                        new Edit("books/leader/EntryFlow", "inFlight.size() < MOST_ENTRIES_IN_FLIGHT", "true"),
                         new Edit("books/leader/LedgerClock", "ledgerMillis == proposedFromMillis", "false"),
                         new Edit("books/state/ShardState", "step.fromMillis() == timeline.ledgerMillis()", "true")),
                 new Mutant(
