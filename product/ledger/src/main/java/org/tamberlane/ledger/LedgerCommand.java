@@ -32,7 +32,7 @@ import picocli.CommandLine.Mixin;
         })
 public final class LedgerCommand implements Subcommand, Callable<Integer> {
     /** Bounds the replay after a restart to a few seconds. */
-    private static final long SNAPSHOT_EVERY_BYTES = Long.getLong("tamberlane.snapshot-every-bytes", 256L << 20);
+    private static final long SNAPSHOT_EVERY_BYTES = Long.getLong("tamberlane.snapshot-every-bytes", 128L << 20);
 
     @Mixin
     private NodeOptions options;
