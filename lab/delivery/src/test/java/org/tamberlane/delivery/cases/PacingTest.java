@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.delivery.market.Line;
+import org.tamberlane.delivery.market.Market;
 
 /** The pacing targets, on a fleet small enough to be quick. All time here is virtual. */
 class PacingTest {
@@ -48,6 +52,22 @@ class PacingTest {
         assertThat(figures.byName().remove("longest pause in seconds, 300 matches a second, notices after 20 s"))
                 .isLessThan(120);
         assertThat(named(figures, "longest pause")).hasSize(8).allMatch(pause -> pause < 60);
+    }
+
+    @Test
+    void aNewLeaderRecallsNoPagesBeforeItHasCountedTheFleet() {
+        var market = new Market(100, SteadyCases.NOON, 7);
+        List<Line> lines =
+                Stream.generate(() -> new Line("", 100, 250, 0.2)).limit(50).toList();
+        for (Line line : lines) {
+            line.pacing = Campaign.Pacing.EVEN;
+            line.winShare = 1;
+        }
+        market.write(lines);
+        market.run(20_000);
+        market.changeLeader();
+        market.run(10_000);
+        assertThat(lines).allMatch(line -> market.book(line).listing().generation() == 1);
     }
 
     /** A plan gives up 0.4% as soon as any bid is really lost. */

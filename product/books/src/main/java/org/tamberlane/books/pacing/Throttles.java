@@ -51,7 +51,8 @@ final class Throttles {
         }
         DayMoney money = DayMoney.of(book, timeline);
         Throttle.Limit limit = throttle(book, money, timeline, forGrant).limit(money, fleet.holders());
-        if (limit.recall() && timeline.format() >= Format.PACER_RECALLS) {
+        // Until the fleet is counted, every page would look like a surplus.
+        if (limit.recall() && fleet.bidders() > 0 && timeline.format() >= Format.PACER_RECALLS) {
             commands.add(new Command.Recall(book.number(), book.listing().generation()));
         }
         return limit;
