@@ -1,5 +1,7 @@
 # Even pacing
 
+The controller, the catching up and the standing money below were later [replaced](plan-marks.md). The plan remains.
+
 ## The problem
 
 A paced campaign should spend its budget along a steady plan. The pacer can only decide how much to lease out. It does
