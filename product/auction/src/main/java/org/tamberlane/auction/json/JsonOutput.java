@@ -37,7 +37,15 @@ public final class JsonOutput {
         return this;
     }
 
-    public JsonOutput raw(CharSequence ascii) {
+    @SuppressWarnings("deprecation") // It drops each character's upper byte, and is the only copy without garbage.
+    public JsonOutput raw(String ascii) {
+        makeRoom(ascii.length());
+        ascii.getBytes(0, ascii.length(), bytes, length);
+        length += ascii.length();
+        return this;
+    }
+
+    public JsonOutput raw(StringBuilder ascii) {
         makeRoom(ascii.length());
         for (int i = 0; i < ascii.length(); i++) {
             bytes[length + i] = (byte) ascii.charAt(i);

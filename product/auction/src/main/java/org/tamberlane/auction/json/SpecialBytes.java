@@ -3,32 +3,27 @@ package org.tamberlane.auction.json;
 import static org.tamberlane.auction.json.Words.EACH_BYTE;
 import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
-
 /**
  * A bit for each byte of a buffer that is a quote, a backslash or a control character, so that the end of a string is
  * found without reading it.
  */
 final class SpecialBytes {
-    private final LongBuffer source;
+    private final byte[] buffer;
     private final long[] words;
     final byte[] bits;
 
     SpecialBytes(byte[] buffer) {
-        source = ByteBuffer.wrap(buffer).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-        words = new long[source.capacity()];
+        this.buffer = buffer;
+        words = new long[buffer.length / Long.BYTES];
         bits = new byte[words.length + Long.BYTES];
     }
 
     /** Marks the buffer's first bytes, up to and including the one at {@code last}. */
     void mark(int last) {
         int count = last / Long.BYTES + 1;
-        source.get(0, words, 0, count);
-        // The compiler turns these two loops into vector instructions. ReadingBenchmark shows if an edit prevents that.
+        // The compiler turns these two loops into vector instructions, which it does not if they are joined.
         for (int i = 0; i < count; i++) {
-            words[i] = bitsOf(words[i]);
+            words[i] = bitsOf(Words.whole(buffer, Long.BYTES * i));
         }
         for (int i = 0; i < count; i++) {
             bits[i] = (byte) words[i];
