@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.bid;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.wallet.Wallet;
 
@@ -8,4 +9,9 @@ import org.tamberlane.escrow.wallet.Wallet;
  *
  * @param wallets one for each shard
  */
-public record BidderParts(String region, CampaignIndexer campaigns, List<Wallet> wallets, Funnel funnel) {}
+public record BidderParts(String region, CampaignIndexer campaigns, List<Wallet> wallets, Funnel funnel) {
+    public BidderParts {
+        // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
+        wallets = new ArrayList<>(wallets);
+    }
+}

@@ -29,6 +29,7 @@ import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
@@ -64,6 +65,8 @@ public final class Rehearsal {
     private static final int ROUNDS_PER_EDIT = 20;
     private static final int CAMPAIGNS_PER_EDIT = 20;
     private static final int REQUESTS_PER_HURRIED = 20;
+    private static final int REQUESTS_PER_LARGE = 50;
+    private static final int LARGE_BYTES = 8_000;
     private static final int REQUESTS_PER_GZIPPED = 3;
 
     /** More than the shortest tmax in the requests, which then miss their deadlines. */
@@ -109,7 +112,8 @@ public final class Rehearsal {
         money = new PlayMoney(offers, campaigns.listenerFor(0));
         Template request = Template.load("request.txt");
         while (script.size() < DIFFERENT_REQUESTS) {
-            script.add(post(request.draw(random)));
+            script.add(
+                    post(request.draw(random) + " ".repeat(random.nextInt(REQUESTS_PER_LARGE) == 0 ? LARGE_BYTES : 0)));
         }
     }
 
@@ -189,7 +193,11 @@ public final class Rehearsal {
 
     private Exchange exchange(String name, boolean finalLosses, Duration allowance) {
         return new Exchange(
-                ExchangeSettings.standard(name, finalLosses), allowance.toNanos(), "x-api-key", List.of(key));
+                ExchangeSettings.standard(name, finalLosses)
+                        .withPrivacy(new PrivacyTerms(finalLosses ? 1 : 0, finalLosses)),
+                allowance.toNanos(),
+                "x-api-key",
+                List.of(key));
     }
 
     private byte[] post(String body) throws IOException {

@@ -65,7 +65,8 @@ public final class Router implements RequestHandler {
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
-        this.committersByShard = committersByShard;
+        // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
+        this.committersByShard = new ArrayList<>(committersByShard);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
