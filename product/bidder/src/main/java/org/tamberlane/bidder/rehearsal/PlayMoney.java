@@ -36,6 +36,7 @@ public final class PlayMoney {
     private final Map<Integer, Long> usedNanoUsdByCampaign = new HashMap<>();
     private final Wallet wallet;
     private final List<Offer> offers;
+    private int generation = 1;
     private long lastSequence;
     private long lastLease;
     private long stampMillis;
@@ -65,14 +66,23 @@ public final class PlayMoney {
         Offer offer = offers.get(campaign);
         long sequence = ++lastSequence;
         definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
-        listings.add(
-                new Listing(sequence, campaign, 1, 0, true, sequence, offer.bidCostNanoUsd(), isShort(campaign), 0, 1));
+        listings.add(new Listing(
+                sequence, campaign, generation, 0, true, sequence, offer.bidCostNanoUsd(), isShort(campaign), 0, 1));
     }
 
     /** Lists the campaign at another price, under the same definition. */
     public void reprice(int campaign, long bidNanoUsd) {
         long revision = Objects.requireNonNull(definitions.get(campaign)).sequence();
-        listings.add(new Listing(++lastSequence, campaign, 1, 0, true, revision, bidNanoUsd, isShort(campaign), 0, 1));
+        listings.add(new Listing(
+                ++lastSequence, campaign, generation, 0, true, revision, bidNanoUsd, isShort(campaign), 0, 1));
+    }
+
+    /** Leaves every campaign without money for a moment, as in a bidder that has just started. */
+    void startGeneration() {
+        generation++;
+        for (int campaign = 0; campaign < offers.size(); campaign++) {
+            reprice(campaign, offers.get(campaign).bidCostNanoUsd());
+        }
     }
 
     /** What the wallet has reported as used, over all campaigns. */

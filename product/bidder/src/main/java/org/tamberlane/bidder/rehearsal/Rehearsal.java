@@ -63,6 +63,7 @@ public final class Rehearsal {
     private static final int THREADS = 2;
 
     private static final int ROUNDS_PER_EDIT = 20;
+    private static final int ROUNDS_PER_GENERATION = 80;
     private static final int CAMPAIGNS_PER_EDIT = 20;
     private static final int REQUESTS_PER_HURRIED = 20;
     private static final int REQUESTS_PER_LARGE = 50;
@@ -145,6 +146,9 @@ public final class Rehearsal {
                 if (random.nextInt(ROUNDS_PER_EDIT) == 0) {
                     random.ints(CAMPAIGNS_PER_EDIT, 0, CAMPAIGNS).forEach(money::edit);
                     var _ = metrics.scrape();
+                }
+                if (random.nextInt(ROUNDS_PER_GENERATION) == 0) {
+                    money.startGeneration();
                 }
                 money.step(Stops.NONE);
                 exchange.playRound(
