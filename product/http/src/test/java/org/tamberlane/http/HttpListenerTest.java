@@ -12,7 +12,9 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -25,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -66,6 +69,7 @@ class HttpListenerTest {
     private final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     private volatile boolean patientMustWait;
     private HttpListener listener;
+    private boolean splitsWrites;
 
     @BeforeEach
     void start() throws Exception {
@@ -374,6 +378,19 @@ class HttpListenerTest {
     }
 
     @Test
+    void aRequestWhosePacketsArriveApartIsAsOldAsTheFirst() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        splitsWrites = true;
+        assertThat(client.send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "x"))
+                        .read()
+                        .status())
+                .isEqualTo(204);
+        splitsWrites = false;
+        assertThat(client.send(echo("b")).read().body()).isEqualTo("b");
+    }
+
+    @Test
     void aBalancersStampCanOnlyMakeARequestOlder() throws Exception {
         long now = System.currentTimeMillis();
         RawClient client = connect();
@@ -427,7 +444,21 @@ class HttpListenerTest {
     }
 
     private Socket connectTcp() throws IOException {
-        return new Socket(listener.address().getAddress(), listener.address().getPort());
+        return new Socket(listener.address().getAddress(), listener.address().getPort()) {
+            @Override
+            public OutputStream getOutputStream() throws IOException {
+                return new FilterOutputStream(super.getOutputStream()) {
+                    @Override
+                    public void write(byte[] bytes, int from, int length) throws IOException {
+                        int early = splitsWrites ? length / 2 : 0;
+                        out.write(bytes, from, early);
+                        LockSupport.parkNanos(
+                                splitsWrites ? TimeUnit.MILLISECONDS.toNanos(2 * SHORT_DEADLINE_MILLIS) : 0);
+                        out.write(bytes, from + early, length - early);
+                    }
+                };
+            }
+        };
     }
 
     private RawClient connect() throws Exception {

@@ -1,7 +1,14 @@
 package org.tamberlane.http.framing;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Searches and comparisons over ranges of bytes, from inclusive and to exclusive. */
 final class Ascii {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
+
     private Ascii() {}
 
     /** The first index of {@code wanted}, or -1. */
@@ -57,8 +64,8 @@ final class Ascii {
 
     /** The index of the CR that ends the line at {@code from}, or -1 if the line is unfinished. */
     static int lineEnd(byte[] bytes, int from, int to) throws RefusedException {
-        for (int i = from; i < to; i++) {
-            if ((bytes[i] & 0xE0) != 0 || bytes[i] == '\t') {
+        for (int i = indexBelow(' ', bytes, from, to); i < to; i = indexBelow(' ', bytes, i + 1, to)) {
+            if (bytes[i] == '\t') {
                 continue;
             }
             if (bytes[i] == '\r' && i + 1 == to) {
@@ -71,6 +78,21 @@ final class Ascii {
             throw new RefusedException(Refusal.MALFORMED);
         }
         return -1;
+    }
+
+    /** The first index whose byte is below {@code least}, or {@code to}. It looks at eight bytes at a time. */
+    static int indexBelow(char least, byte[] bytes, int from, int to) {
+        for (; from + Long.BYTES <= to; from += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, from);
+            long below = (word - least * EACH_BYTE) & ~word & (EACH_BYTE << 7);
+            if (below != 0) {
+                return from + Long.numberOfTrailingZeros(below) / Byte.SIZE;
+            }
+        }
+        while (from < to && (bytes[from] & 0xFF) >= least) {
+            from++;
+        }
+        return from;
     }
 
     /** The end of the run of RFC 9110 token characters at {@code from}. */

@@ -29,9 +29,8 @@ final class RequestHead {
 
     void readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
         int methodEnd = Ascii.tokenEnd(bytes, start, end);
-        int space = Ascii.indexOf(bytes, methodEnd + 1, end, ' ');
-        require(methodEnd > start && bytes[methodEnd] == ' ' && space > methodEnd + 1);
-        require(Ascii.indexOf(bytes, methodEnd, space, '\t') < 0);
+        int space = Ascii.indexBelow('!', bytes, methodEnd + 1, end);
+        require(methodEnd > start && bytes[methodEnd] == ' ' && space > methodEnd + 1 && bytes[space] == ' ');
         http10 = Ascii.equals(bytes, space + 1, end, "HTTP/1.0");
         require(http10 || Ascii.equals(bytes, space + 1, end, "HTTP/1.1"));
         if (Ascii.equals(bytes, start, methodEnd, "POST")) {

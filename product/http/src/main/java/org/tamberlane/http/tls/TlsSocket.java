@@ -35,11 +35,14 @@ public final class TlsSocket implements ClientSocket, ClientSocket.Listener {
     private final ClientSocket below;
     private final SSLEngine engine;
     private final Buffers buffers;
-    private final long sessionNanos;
     private @Nullable Listener above;
     /** Ciphertext that came with the handshake, or the start of a record that the engine takes only whole. */
     private @Nullable ByteBuf unread;
 
+    /** The last read brought no plaintext, so the next that does is as old as {@link #recordNanos}. */
+    private boolean inRecord;
+
+    private long recordNanos;
     private boolean ended;
 
     public TlsSocket(ClientSocket below, Session session, Buffers buffers) {
@@ -47,14 +50,14 @@ public final class TlsSocket implements ClientSocket, ClientSocket.Listener {
         this.buffers = buffers;
         engine = session.engine();
         unread = session.unread();
-        sessionNanos = session.earliestArrivalNanos();
+        recordNanos = session.earliestArrivalNanos();
     }
 
     @Override
     public void open(Listener listener) {
         above = listener;
         below.open(this);
-        received(Unpooled.EMPTY_BUFFER, sessionNanos);
+        received(Unpooled.EMPTY_BUFFER, recordNanos);
         settle();
     }
 
@@ -63,21 +66,26 @@ public final class TlsSocket implements ClientSocket, ClientSocket.Listener {
         if (ended) {
             return;
         }
+        if (!inRecord) {
+            recordNanos = earliestArrivalNanos;
+        }
         ByteBuf records = unread == null ? bytes : unread.writeBytes(bytes);
+        inRecord = records.isReadable();
         ByteBuffer input = viewOf(records);
         try {
-            decrypt(input, earliestArrivalNanos);
+            decrypt(input);
             unread = input.hasRemaining() ? Unpooled.buffer(input.remaining()).writeBytes(input) : null;
         } catch (SSLException e) {
             fail(e);
         }
     }
 
-    private void decrypt(ByteBuffer input, long earliestArrivalNanos) throws SSLException {
+    private void decrypt(ByteBuffer input) throws SSLException {
         for (boolean more = input.hasRemaining(); more && !ended && below.isOpen(); ) {
             SSLEngineResult result = engine.unwrap(input, buffers.plaintextView.clear());
             if (result.bytesProduced() > 0) {
-                above().received(buffers.plaintext.setIndex(0, result.bytesProduced()), earliestArrivalNanos);
+                inRecord = false;
+                above().received(buffers.plaintext.setIndex(0, result.bytesProduced()), recordNanos);
             }
             if (result.getStatus() == Status.CLOSED) {
                 settle();
