@@ -39,6 +39,30 @@ It has a price, which a test found. Netty's wrapper answers a client's `close_no
 open. A client that sends it before reading its answer now gets none. No money is affected: an unsent bid's goes back, and a win is saved
 all the same. We judged that rarer than a need for a flat tail over HTTPS. The test now closes the TCP side alone.
 
-## Left open
+## Half the cost again
 
-The bidder's rehearsal speaks no TLS, so that code is cold in a fresh bidder. The generator [has since learned it](floor-and-wire.md).
+Against a C server that only decrypts, gunzips and answers, HTTPS with gzip cost twice as much. In a profile of the process, zlib's inflate took 19%, its deflate 15%, and
+Netty's pipeline kept TLS out of the [rounds](socket-rounds.md). The figures below are from a shared EPYC whose speed moved by half from minute to minute, so compare only within a row.
+
+| Step | Options | Chosen |
+|---|---|---|
+| Gunzip 2.3 KB, and 8 KB | libdeflate from the `jlibdeflate` jar: 6.1 and 11.0 µs. Debian's 1.14 through a foreign call: 6.7 and 12.0 | The jar, which also needs no system package. It tells its errors apart only by their text, which a test pins |
+| Compress a bid | libdeflate's fastest level takes 8.2 µs to make 544 bytes of about 780. Creatives deflated beforehand would take almost nothing, but need a compressed copy of each, and our own joining of deflate blocks and checksums | Bids under 2 KiB stay plain, which is all of the benchmark's. Larger ones use libdeflate |
+| Decrypt 1,100 bytes and encrypt 400, over 256 sessions | Netty's `SSLEngine`: 0.75 and 0.46 µs. BoringSSL's own calls, on the engine's private handle: 0.63 and 0.37 | The engine. We had expected it to cost a microsecond. It also keeps the JDK's TLS working where there is no BoringSSL |
+| TLS in the kernel | Not measured: this kernel is built without it | |
+
+`TlsSocket` wraps either kind of socket, so the guard and the rounds serve TLS unchanged, and the pipeline's socket lost its TLS code.
+
+Handshakes could have stayed on the request thread with only the signature sent elsewhere, as before. But both sides of one take 0.8 ms, much of it the key exchange, which
+can't be sent elsewhere, and a failover brings thousands. So Netty's `SslHandler` does them on another thread and then hands over the engine. It is fed a record at a time, so none of the first request
+is left inside it. It starts eight a millisecond, since otherwise a finished handshake's request waits behind every new hello.
+
+| One thread, CPU in µs a request, interleaved | Before | After (`62d9915`) | The C server |
+|---|---|---|---|
+| HTTPS and gzip at 20,000 a second | 48.7, 45.6 | 39.0, 36.1 | 25.4, 24.3 |
+| p99 in ms | 16.2, 12.5 | 2.7, 2.1 | 1.6, 1.5 |
+
+A step from 19,000 to 28,500 a second on 3,000 new TLS connections shed nothing, and its worst second's p99 was 7.3 ms. Over 1,500 freezes of 25 ms, with a 10 ms deadline, none of 566,552 bids
+over TLS was late, and 12 connections were closed for a cancelled record.
+
+What is left, with notices running: the kernel 28%, the auction and JSON 25%, libdeflate 18%, TLS 11%. In real use a record takes three times as long to decrypt as in the loop above, probably because its session has left the cache.

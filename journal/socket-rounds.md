@@ -32,7 +32,7 @@ We had hoped for something from io_uring, for the second time. So the kernel's 9
 | Keep the channel, and read from a second epoll set | Not built. Each arrival would wake two watchers |
 | **A handle of our own on Netty's loop** | Chosen. Netty 4.2 lets anything with a descriptor register |
 
-`DirectSocket` is that handle. TLS, and systems without epoll, keep the pipeline, behind the same interface and under the same
+`DirectSocket` is that handle. Systems without epoll, and [at first](https-and-gzip.md#half-the-cost-again) TLS, keep the pipeline, behind the same interface and under the same
 tests. The request reader is lent to a connection only while it has bytes, so one reader serves nearly all requests.
 
 With the sockets in hand, a turn could be reordered too. A **round** reads up to 32 sockets, handles all 32, and then sends all 32.
@@ -61,6 +61,8 @@ all later ones shared them.
   machine. The first profiles overstated the kernel for that reason.
 
 ## Shedding by the length of a turn
+
+This rule was [later replaced](turns-and-shedding.md#shedding).
 
 A request used to be shed only once it had waited 35 ms. So under sustained overload the queue stood at that length, and any hiccup
 on top made answers late: 0.96% at 130% of capacity. The length of the queue does not decide how many bids are made. The CPU does.
