@@ -23,6 +23,7 @@ class FailedSeedsTest {
         "229665677828598, a broker answered for a generation that it knew only as closed",
         "201044821797924, the check saw only the wins on a claimant's disks",
         "233379881002783, periods closed together on wins that were not claimed",
+        "229142844796520, the check took the swings of recent bids for growth",
         "173263647454688, every copy of a bidder's claims was lost",
         "144806780758286, a bidder moved to a lease whose permit was running out"
     })

@@ -37,13 +37,17 @@ final class ManyDaysScript extends Script implements Observer {
     /** The books keep an edit's key for ten minutes of running, which is 40 of these days. */
     private static final int FILLING_DAYS = 45;
 
-    private static final int MEASURED_DAYS = 30;
+    /** Until the last bid's minute is past the horizon, so that nothing is left which comes and goes with the traffic. */
+    private static final long QUIET_MILLIS = 100_000;
+
     private static final double MOST_GROWTH = 1.05;
 
     private record CampaignDay(String id, LocalDate date) {}
 
     private final Map<CampaignDay, Long> chargedNanoUsd = new HashMap<>();
     private final Map<CampaignDay, Long> budgetNanoUsd = new HashMap<>();
+
+    private boolean quiet;
 
     ManyDaysScript(Setup setup) {
         super(setup, layout(setup));
@@ -58,22 +62,31 @@ final class ManyDaysScript extends Script implements Observer {
     @Override
     void play() {
         ShardStore store = world.shards().getFirst().store();
-        scheduler.every(0, 250, () -> dice.pick(world.bidders()).bid(dice.pick(IDS)));
+        scheduler.every(0, 250, () -> {
+            if (!quiet) {
+                dice.pick(world.bidders()).bid(dice.pick(IDS));
+            }
+        });
         List<Integer> snapshotBytes = new ArrayList<>();
-        for (int day = 0; day < FILLING_DAYS + 2 * MEASURED_DAYS; day++) {
+        for (int day = 1; day <= 2 * FILLING_DAYS; day++) {
             liveOneDay();
             checkHistory();
-            snapshotBytes.add(store.snapshot().length);
+            if (day % FILLING_DAYS == 0) {
+                quiet = true;
+                scheduler.runFor(QUIET_MILLIS);
+                snapshotBytes.add(store.snapshot().length);
+                quiet = false;
+            }
             store.capture();
             world.nodes().forEach(Node::crash);
             world.skipWallTime(DAY_MILLIS);
             world.nodes().forEach(Node::start);
         }
-        double earlier = mean(snapshotBytes.subList(FILLING_DAYS, FILLING_DAYS + MEASURED_DAYS));
-        double later = mean(snapshotBytes.subList(FILLING_DAYS + MEASURED_DAYS, snapshotBytes.size()));
-        trace("the snapshot had %.0f bytes, and %d days later %.0f".formatted(earlier, MEASURED_DAYS, later));
+        double earlier = snapshotBytes.getFirst();
+        double later = snapshotBytes.getLast();
+        trace("the snapshot had %.0f bytes, and %d days later %.0f".formatted(earlier, FILLING_DAYS, later));
         if (later > MOST_GROWTH * earlier) {
-            throw new Violation("the snapshot grew from %.0f to %.0f bytes in %d days", earlier, later, MEASURED_DAYS);
+            throw new Violation("the snapshot grew from %.0f to %.0f bytes in %d days", earlier, later, FILLING_DAYS);
         }
     }
 
@@ -107,10 +120,6 @@ final class ManyDaysScript extends Script implements Observer {
 
     private LocalDate today() {
         return LocalDate.ofEpochDay(world.wallMillis() / DAY_MILLIS);
-    }
-
-    private static double mean(List<Integer> values) {
-        return values.stream().mapToInt(Integer::intValue).average().orElseThrow();
     }
 
     @Override
