@@ -2,17 +2,16 @@ package org.tamberlane.bench;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.tamberlane.bench.fleet.FleetRun;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
+import org.tamberlane.bench.rig.ServerOptions;
 import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
-import org.tamberlane.node.config.Role;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tamberlane bench-fleet}. */
@@ -37,11 +36,8 @@ public final class FleetBenchCommand extends ConsoleCommand {
     @Option(names = "--duration", paramLabel = "D", description = "Measured, after the warm-up.")
     private Duration duration = Duration.ofSeconds(20);
 
-    @Option(
-            names = "--java-options",
-            paramLabel = "ROLE=OPTIONS",
-            description = "Further JVM options, such as a profiler's.")
-    private Map<Role, String> javaOptions = new LinkedHashMap<>();
+    @Mixin
+    private ServerOptions servers;
 
     @Override
     boolean run(Console console) throws IOException, InterruptedException {
@@ -49,8 +45,7 @@ public final class FleetBenchCommand extends ConsoleCommand {
             throw new UserError(
                     "--bidders must be from 1 to " + MOST_BIDDERS + ", --rate above 0, and --duration at least 1s");
         }
-        ClusterSpec.Builder cluster = ClusterSpec.builder().brokers(2);
-        javaOptions.forEach(cluster::javaOptions);
+        ClusterSpec.Builder cluster = servers.cluster().brokers(2);
         Rig rig = Rig.up("bench-fleet", cluster.build(), console);
         WorkloadSpec workload = WorkloadSpec.standard(1);
         rig.load(new Workload(workload).campaigns());

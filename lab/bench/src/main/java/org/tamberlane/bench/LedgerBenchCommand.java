@@ -1,17 +1,14 @@
 package org.tamberlane.bench;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.bench.ledger.LedgerRun;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
+import org.tamberlane.bench.rig.ServerOptions;
 import org.tamberlane.cluster.ClusterSpec;
-import org.tamberlane.node.config.Role;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tamberlane bench-ledger}. */
@@ -43,22 +40,12 @@ public final class LedgerBenchCommand extends ConsoleCommand {
     @Option(names = "--duration", paramLabel = "D", description = "Measured, after the warm-up.")
     private Duration duration = Duration.ofSeconds(20);
 
-    @Option(
-            names = "--java-options",
-            paramLabel = "ROLE=OPTIONS",
-            description = "Further JVM options, such as a profiler's.")
-    private Map<Role, String> javaOptions = new LinkedHashMap<>();
-
-    @Option(
-            names = "--servers",
-            paramLabel = "DIR",
-            description = "Measures the nodes of another checkout or unpacked release.")
-    private @Nullable Path servers;
+    @Mixin
+    private ServerOptions servers;
 
     @Override
     boolean run(Console console) throws IOException, InterruptedException {
-        ClusterSpec.Builder cluster = ClusterSpec.builder().shards(shards).servers(servers);
-        javaOptions.forEach(cluster::javaOptions);
+        ClusterSpec.Builder cluster = servers.cluster().shards(shards);
         Rig rig = Rig.up("bench-ledger", cluster.build(), console);
         boolean exact = new LedgerRun(rig, console, new LedgerRun.Load(shards, campaigns, wins, losses))
                 .measure(warmUp, duration);

@@ -1,6 +1,5 @@
 package org.tamberlane.bench.scenario;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.bench.outage.Cuts;
 import org.tamberlane.bench.outage.Faults;
+import org.tamberlane.bench.rig.ServerOptions;
 import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.cli.WireOptions;
 import org.tamberlane.exchange.cli.WorkloadOptions;
 import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.workload.WorkloadSpec;
-import org.tamberlane.node.config.Role;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -132,17 +131,8 @@ public final class BenchOptions {
     @Option(names = "--shards", paramLabel = "N", description = "Default: as in `cluster up`.")
     private @Nullable Integer shards;
 
-    @Option(
-            names = "--java-options",
-            paramLabel = "ROLE=OPTIONS",
-            description = "Further JVM options for a role's nodes, such as a profiler's.")
-    private Map<Role, String> javaOptions = new LinkedHashMap<>();
-
-    @Option(
-            names = "--servers",
-            paramLabel = "DIR",
-            description = "Measures the nodes of another checkout or unpacked release.")
-    private @Nullable Path servers;
+    @Mixin
+    private ServerOptions servers;
 
     static final class Names implements Iterable<String> {
         @Override
@@ -188,19 +178,17 @@ public final class BenchOptions {
     }
 
     public ClusterSpec cluster() {
-        ClusterSpec.Builder cluster = ClusterSpec.builder()
+        ClusterSpec.Builder cluster = servers.cluster()
                 .statesGdpr()
                 .winWindow(winWindow)
                 .bidders(bidders)
-                .https(wire.https())
-                .servers(servers);
+                .https(wire.https());
         if (bidderThreads != null) {
             cluster.bidderThreads(bidderThreads);
         }
         if (shards != null) {
             cluster.shards(shards);
         }
-        javaOptions.forEach(cluster::javaOptions);
         return cluster.build();
     }
 
