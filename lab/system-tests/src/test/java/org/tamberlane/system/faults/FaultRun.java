@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.audit.check.Finding.Verdict;
@@ -186,6 +187,13 @@ final class FaultRun implements AutoCloseable {
         probes.cutOne();
     }
 
+    /** Plays more of the same workload beside the steady load, with room for many notices to wait. */
+    Exchange addLoad(Phase phase) throws IOException {
+        return Exchange.start(new Plan(exchange.part().workload(), Target.of(nodes.file()), record, List.of(phase))
+                .generator(1)
+                .noticeConnections(200, 128));
+    }
+
     /** Waits until every node is ready, and then lets the load run for a moment. */
     void recover() throws InterruptedException {
         nodes.awaitReady();
@@ -197,6 +205,12 @@ final class FaultRun implements AutoCloseable {
      * again, and the rules named must have been put to the test, as must the rule on gaps and all promises but the fourth.
      */
     void audit(Rule... exercised) throws Exception {
+        auditWithoutFault(
+                Stream.concat(Stream.of(exercised), Stream.of(Rule.NO_GAP)).toArray(Rule[]::new));
+    }
+
+    /** The same for a run in which no fault was noted. Gaps are judged only from the first fault on. */
+    void auditWithoutFault(Rule... exercised) throws Exception {
         Thread.sleep(RECOVERY);
         pauseWorkloadAndAwaitItsMoney();
         probes.awaitMoneyBack(WIN_WINDOW.plusSeconds(60));
@@ -206,8 +220,7 @@ final class FaultRun implements AutoCloseable {
 
         ClusterFile file = nodes.file();
         List<Rule> rules = new ArrayList<>(List.of(exercised));
-        rules.addAll(List.of(
-                Rule.NO_LATE_BID, Rule.WITHIN_BUDGET, Rule.WINS_CHARGED_ONCE, Rule.CUTS_TAKE_HOLD, Rule.NO_GAP));
+        rules.addAll(List.of(Rule.NO_LATE_BID, Rule.WITHIN_BUDGET, Rule.WINS_CHARGED_ONCE, Rule.CUTS_TAKE_HOLD));
         for (Node replica : running("ledger")) {
             Report report = Audit.of(file)
                     .judge(
