@@ -116,7 +116,10 @@ public final class HostedShard implements Shard {
 
     /** Another node is quicker than one that is starting. Neither the check nor the hold waits for the books or the disk. */
     private BlockingEdit begin(EditScope scope) {
-        if (log.stage() != Stage.OPEN || log.isReplaying() || !books.isInService()) {
+        // An edit needs no current books, but ones that are far behind would hold many campaigns for an id that they
+        // lack.
+        boolean holdsTooMuch = scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN && log.isReplaying();
+        if (log.stage() != Stage.OPEN || holdsTooMuch || !books.isInService()) {
             throw new UnavailableException("shard " + books.shard() + ": " + NOT_IN_SERVICE);
         }
         return new BlockingEdit(scope, books, endpoint, submitter);
