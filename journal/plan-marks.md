@@ -49,6 +49,7 @@ The plan that users see is a second line, from the day's opening. We first showe
 - **A few stragglers look like lost bids.** With 360 s left, 3% lost tells the plan to spend a third of its money in 38 s, which is right if they are lost. Such a flight led by 13%. A quarter more than the young bids is now given the benefit of the doubt: 3%.
 - **Fetching money before the bidders ask** takes two renewals off a resume. But a starting fleet counts bidders twice, brokers kept money for those that never came, and narrow `even` campaigns at 600 bidders fell from 98.8% to 95.5%.
   We blamed the recall, and tried three tolerances, before a trace showed 8,988 bids leased against a limit of 8,512.
+- **Leased money counts as used, but must still be spent.** Leaving it out of what the plan spreads cost $10 flights on 600 bidders over a point.
 - **A new leader has not counted the fleet,** so every page looked like a surplus and was recalled. Reading the code found that, and no case had.
 
 A dead bidder's money looks exactly like lost bids to the ledger. A stronger prior would hide one death but not ten, so the broker now says what was forfeited.

@@ -182,6 +182,7 @@ public final class DemandPacer implements Pacer {
             scarce = false;
         }
         if (scarce != book.listing().scarce()) {
+            standingBids.delayRise(book, state.timeline());
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
         } else if (scarce && urgent > free && free < bid) {
             return Need.MONEY;

@@ -58,12 +58,14 @@ final class Throttle {
         long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
         WinRates rates = WinRates.of(money, from);
         long planned = Math.round(planned(from, money, rates));
-        Plan plan = Plan.ofRest(money, hours, now, planned, rates, from.biddingMillisAt(now));
+        // What is only leased must still be spent by the end, so it is spread with the rest.
+        long spent = Math.min(planned, Math.round(rates.expectedNanoUsd(money)));
+        Plan plan = Plan.ofRest(money, hours, now, spent, rates, from.biddingMillisAt(now));
 
         double millisLeft = hours.millisLeftAt(now);
         // Past the day's last bidding hour, only an edit could change anything.
         long millis = (long) Math.sqrt(SHORTEST_PIECE_MILLIS * (millisLeft < 1 ? LONG_PLAN_MILLIS : millisLeft));
-        double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - planned);
+        double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - spent);
         double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
         lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
         double ahead = Math.max(ahead(from, now), (double) (money.charged() - planned));
@@ -74,8 +76,8 @@ final class Throttle {
         double goneShare = 1 - hours.trafficInLast(millisLeft) / Math.max(1, hours.trafficInLast(openMillis));
         double opening = (double) money.chargedWhenOpened();
         atHalfSpeed =
-                Math.min((double) planned, opening + goneShare * ((double) planned + plan.goalNanoUsd() - opening) / 2);
-        unspent = Math.max(0, (double) planned - rates.expectedNanoUsd(money));
+                Math.min((double) planned, opening + goneShare * ((double) spent + plan.goalNanoUsd() - opening) / 2);
+        unspent = (double) (planned - spent);
         isLong = openMillis >= LONG_PLAN_MILLIS;
     }
 
