@@ -28,7 +28,7 @@ use. ICU4J follows UTS 46. It adds 15 MB to the archive, and we took that over a
 
 The scan for the end of a host now finds the first byte that can't be in one, eight bytes at a time, where it used to look for
 `/ : ? #`. If the name ends there in an ordinary way it is hashed as before. Anything else goes to the parser, which
-allocates, so a request may hold only 16 KiB of such list entries.
+allocates, so a request could hold only 16 KiB of such list entries. [bounded-matching.md](bounded-matching.md) tells what replaced that limit.
 
 `AuctionBenchmark` at 40,000 campaigns, on 32 cores with a load average near 35. Under JMH one build's best iterations ranged from
 5.2 to 6.5 µs, too wide to show 5%. So both builds ran in one JVM, in alternating rounds, and these are the medians of
@@ -50,4 +50,4 @@ largest new costs of a build. They became a set and one call, which gained littl
 - **`crid`** is the user's id and a digest of the ad. The campaign's id alone (not built) would leave an edited ad under a
   `crid` that an exchange has approved and cached. The campaign is in the digest too, so that one advertiser's rejection
   can't reach another's copy. The price is a review for each campaign that shares an ad.
-- **`bcat` in other taxonomies** still compares only equal codes. Their parents are in tables that we don't carry.
+- **`bcat` in other taxonomies** compared only equal codes, since their parents are in tables that we don't carry. It now [gets no bid](unjudged-rules.md).

@@ -7,7 +7,8 @@ Find the dearest campaign that matches an imp and has money, among 40,000, in ab
 again, so one edit must be quick.
 
 This file tells of the first design. [flat-index.md](flat-index.md) tells why its hash tables and linked objects were replaced, and
-what took their place. Anchors, signatures, fingerprints and pairs are still as described here.
+what took their place. Anchors, signatures, fingerprints and pairs are still as described here. [bounded-matching.md](bounded-matching.md) tells how
+the cases under "Still slow" were mended, and how the funnel samples now.
 
 ## The shape
 

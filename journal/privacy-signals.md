@@ -44,7 +44,7 @@ was the first idea, and was not built, because the workload's bytes are what mak
 Global-scope strings, and new strings under an old policy, are refused although the libraries decode them. TCF 2.3 also calls a string
 invalid if it was created since March 2026 without a list of disclosed vendors. That rule is applied only in part: a list that leaves us
 out is a refusal, and a missing or empty list is not. The IAB's encoders still write strings without one, and a vendor's
-consent bit already says that the user was asked.
+consent bit already says that the user was asked. That was too lenient, since the framework calls such a string invalid: it now gives no consent.
 
 The US national section grew from 60 to 70 bits while the IAB's encoder went on writing version 1, so its length decides the layout.
 
