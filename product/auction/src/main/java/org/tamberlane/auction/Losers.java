@@ -21,6 +21,9 @@ final class Losers<T> {
     /** The most campaigns that are tried for an imp. */
     private static final int SAMPLED_POSTINGS = 128;
 
+    /** A sample passes over all of a request's postings, so a request with more than this many is sampled less often. */
+    private static final int USUAL_POSTINGS = 4096;
+
     private static final int NO_WINNER = -1;
 
     private final Opportunity opportunity;
@@ -67,6 +70,10 @@ final class Losers<T> {
         if (picks.isEmpty() || postings == 0) {
             return;
         }
+        long rarity = Math.ceilDiv(postings, USUAL_POSTINGS);
+        if (random.nextLong(rarity) != 0) {
+            return;
+        }
         int stride =
                 HashCommon.nextPowerOfTwo((int) Math.min(Math.ceilDiv(postings, SAMPLED_POSTINGS), index.slotLimit()));
         sampleSlots(index.slotLimit(), stride);
@@ -75,7 +82,7 @@ final class Losers<T> {
         Arrays.sort(refusedSlots.elements(), 0, refused);
         for (int pick = 0; pick < picks.size(); pick += 3) {
             opportunity.select(opportunity.request.imps.get(picks.getInt(pick)));
-            int weight = (int) Math.min((long) picks.getInt(pick + 1) * stride, Integer.MAX_VALUE);
+            int weight = (int) Math.min(rarity * stride * picks.getInt(pick + 1), Integer.MAX_VALUE);
             int winner = picks.getInt(pick + 2);
             candidates.startImp(picks.getInt(pick));
             for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {

@@ -106,6 +106,25 @@ class IndexPropertyTest {
                 .isBetween(196_000, 204_000);
     }
 
+    @Test
+    void theSampledFunnelIsUnbiasedForARequestInVeryManyLists() {
+        String[] ids = IntStream.range(0, 20).mapToObj(i -> "s" + i).toArray(String[]::new);
+        Market market = new Market()
+                .put(IntStream.range(0, 1000)
+                        .mapToObj(i -> Market.offer("c" + i, "1." + i, segments(ids), Market.BANNER))
+                        .toList());
+        String user = Stream.of(ids)
+                .map(id -> "{'id':'" + id + "'}")
+                .collect(Collectors.joining(",", "'user':{'data':[{'segment':[", "]}]}"));
+        for (int i = 0; i < 4000; i++) {
+            market.now = market.now.plusSeconds(1);
+            market.answer(Market.BANNER_IMP, user);
+        }
+
+        assertThat(market.funnel.values().stream().mapToInt(count -> count).sum())
+                .isBetween(3_600_000, 4_400_000);
+    }
+
     /** Returns the number of matches. */
     private int compare(Market market, Map<String, Offer> offers, Set<String> unfunded, int requests) {
         int matches = 0;
