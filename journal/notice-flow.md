@@ -43,6 +43,20 @@ Each was found by the simulator. The figures are the share of the ledger's capac
 One seed in 40 still collapsed, after a region healed. A bidder freed a batch's place in its window when it gave the batch up, though the broker still had it. Oldest first
 then served only batches that had just been given up. Such a batch now keeps its place for 10 s, and its receipt counts as progress.
 
+## On real processes
+
+`bench --scenario win-overload` keeps the five ledger nodes on one processor. One run each.
+
+| Code | Offered | Wins acknowledged a second | Pause | Afterwards |
+|---|---|---|---|---|
+| `346d2d1`, books interpreted | 21,000 for 50 s | 0 | 37 s | Spools still full after 60 s |
+| `fe78069`, books interpreted | 21,000 for 120 s | 7,703, which is 87% of the best five seconds | 0.43 s | Well after 12 s |
+| `108084a` | 200,000 for 45 s | 33,926, or 59% | 0.50 s | Well after 28 s |
+
+The last row showed what the simulator had not. With only four bidders, each soon held 100,000 wins and sent the rest straight to its spool. Their retries and spooled
+copies then took much of the log. Since `fe78069` the leader leaves out of the log any repeat that can change nothing. It looks at four wins of a batch first, so a
+healthy batch costs next to nothing.
+
 ## How much less to bid
 
 The share is `exp(-x)`, so that one rule fits an overload of any size. `x` has a part for the present wait, and one that sums the past waits. We tuned it on a fluid model
@@ -56,3 +70,4 @@ wins changed nothing. When nine in ten are repeats, the bidder takes only 5,000 
 
 200 connections that pipelined repeats left a bidder bidding on 10 to 24% of requests, with a p99 of 200 ms. One turn of its event loop handled all that it had read, which is
 64 kB from each. Making a repeat cheaper would not help, since such a client sends as fast as it is answered. So a turn takes 128 notices, from one connection after another.
+In one run each of `bench --scenario repeat-flood`, `346d2d1` kept 47% of its bids with a p99 of 152 ms, and `108084a` 99% with 10.8 ms.

@@ -113,7 +113,7 @@ final class WinOverload implements Scenario {
         double most = capacity != null ? capacity : fives.getMax();
         console.check(
                 "Wins acknowledged",
-                mean >= 0.9 * most,
+                mean > 0 && mean >= 0.9 * most,
                 "%,.0f a second, %.0f%% of %,.0f; %,d to %,d over five seconds; p99 %.0f ms; %,d attempts failed",
                 mean,
                 100 * mean / most,

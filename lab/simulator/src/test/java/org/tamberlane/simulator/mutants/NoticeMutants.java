@@ -60,7 +60,7 @@ final class NoticeMutants {
                 new Mutant(
                                 "a claim keeps nothing for a win that is on record",
                                 new Edit("books/leader/NeededClaims", "if (state.isSettled(bid))", "if (false)"))
-                        .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.STARVE),
+                        .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
                                 new Edit(OUTCOMES, "win == null ? won.contains(bid) :", "win == null ? true :"))
