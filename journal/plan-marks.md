@@ -85,9 +85,16 @@ Each was one run of `FIELD` with 48 bidders unless stated, where 0.05 points is 
 Tuning seed 2 gives 98.8% with 48. Short `asap` flights lose 0.55 points there, and no change to pacing or placement moved them. Small fleets may now stand up to 8,192 bids, which gained 0.2 points at 30 requests
 a second for each campaign, nothing at 3, and doubles the money held with 12 bidders. Marks and recalls add 6–14% to the ledger's entries, and recalls about 45% to the bidders' in the first ten minutes of 600.
 
+The final code gave 99.2% with 12 bidders, 99.1–99.2% with 48 and 96.1–96.4% with 600 on seeds 911 and 912, where one larger campaign led by 1.85% with 12. A day at 1% won delivered 93.0% on seed 911.
+
+On real processes, with two bidders and 100 matches a second for each campaign, $100 campaigns stayed 0.5% ahead of their plans for 330 s, edited or not, and none paused for over 5 s.
+A killed bidder did not move an idle campaign's plan, and ten resumes took 0.14–0.31 s to the first bid.
+
 ## Not solved
 
+- The leader's thread takes 33 ms a second with 40,000 campaigns and 10,000 requests a second, against 37 on `346d2d1` and 19 on `f5b803d`, on a busy machine. Sweeping idle campaigns every 30 s took the review of standing bids
+  from 19% of its samples to 8%, and the total did not move. The pacer is a little over half of the samples. We did not profile `f5b803d`, so the rest of the gap is unexplained.
 - A page at every bidder can be most of a budget that buys only a few thousand bids, and a rush spends some before the recall lands. Pages and a bound on the lead can't both hold there, and we chose pages.
-- With notices after 20 s on average, a new campaign overshoots by 0.5% and then pauses for 65–78 s. Counting the wins that are still to come as already ahead did not shorten that.
+- With notices after 20 s on average, a new campaign overshoots by 0.5% and then pauses for 63–78 s. Counting the wins that are still to come as already ahead did not shorten that.
 - A three-minute flight that pays a tenth of its bids, with notices after 2.5 s, still leads a straight line by 38%, as it must turn its money over ten times. With 600 bidders it delivers 97%, where it had 98.8%.
 - Win rates come from the whole day's totals, so they follow a change of price slowly. The weight's floor bounds what that can cost. Steering by price may need totals that fade, which the mark could carry.
