@@ -87,3 +87,25 @@ One guarded chain for all of a round's bids might save 2–3%. We did not build 
 
 - The kernel is now about half of a bidder's CPU. On loopback, a third of that is the receiver's side of each answer.
 - A guarded send takes about a quarter longer than a plain no-bid's, though it also carries more bytes.
+
+## What 346d2d1 lost against f5b803d
+
+`bench` showed 8.6% fewer answers per CPU-second for all servers, and 5.6% for the bidders alone. Two bidders of each build were profiled at 25,000 requests a
+second each, twice, with one cluster after the other. These are the means of the four profiles, in µs for a request.
+
+| | `f5b803d` | `346d2d1` | What changed between them |
+|---|---|---|---|
+| Syntax | 1.79 | 1.81 | |
+| Readers above the cursor | 1.51 | 1.75 | Each entry of a list is checked for its spelling, and more fields are read |
+| Index and rules | 2.12 | 2.42 | More rules |
+| Signing | 0.40 | 0.47 | Longer tokens, written as records |
+| Reserving, response, metrics and routing | 1.24 | 1.31 | |
+| Notices, sends, the event loop and the kernel | 16.0 | 16.5 | |
+| The request thread | 23.1 | 24.2 | |
+| Other threads | 2.5 | 3.1 | |
+
+So the request thread lost about 5%, half of it to checks that a right answer needs. The readers' share has not been won back.
+
+Copying constant text in bulk took a little from the response. Three ideas were weighed and not built. Starting each HMAC from saved states would spare two SHA-256
+blocks of five, but the JDK can only clone a digest, which we expect to cost as much. Counters for each thread would replace a library to save under 0.15 µs. Reserving is
+mostly cache misses on the way to the campaign's slice, which no change to that code removes.

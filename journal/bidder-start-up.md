@@ -65,9 +65,37 @@ where a control without the restart had 4. The rest [was not the compiler](miss-
 a second saw 8–13 ms in the first second and 5–10 in the next two; it waits for each answer, so it understates stalls. Those runs showed the first long block list loading the JDK's
 sorting classes on a request thread, so the rehearsal now has one.
 
-**Still cold.** TLS is not rehearsed. The first scrape of the metrics makes the latency histogram recompile. On three busy
+**Still cold.** On three busy
 processors the compiler has about a second of work left when the bidder reports ready.
 
 **The ahead-of-time cache, again.** Trained on a loaded bidder and tried twice on three processors, it cut the time to ready from 5.0 and 5.8 s to 4.2 and
 4.5, and the compilers' CPU in the first four seconds of load from 1.2 and 2.1 s to 0.3, for about 10 MB. That is a real gain on a small machine.
 It is tied to one JDK build and one set of jars, so a release can't carry it, and a checkout would have to train again after each build. The manual gives the commands instead.
+
+## Warm over HTTPS
+
+The rehearsal ran in plain, so a bidder that served HTTPS loaded its TLS path under load. It now uses the fleet's own certificate, with a client on
+the same BoringSSL engine. The JDK's client would have been less code, but we expected its handshakes to use up the rehearsal's time in the interpreter. A third of the requests are gzipped.
+
+The deoptimisation log of a real first second then showed what else was missing:
+
+| What threw out compiled code | Now |
+|---|---|
+| The rehearsal passed `List.of` where the bidder passed another class of list | Both are copied into one class |
+| A body over 4 KB, and an exchange that states `gdpr` | Both are rehearsed |
+| The first scrape of the metrics | It scrapes its own |
+| Thousands of campaigns without money, which use up the [miss allowance](miss-allowance.md) and load the JDK's sorting classes | The rehearsal empties its wallet now and then. **The one log taken since still showed both** |
+
+`bench --scenario fresh-bidder --bidder-threads 1`, three runs each in turn, on half of a 32-vCPU EPYC whose other half ran the other row:
+
+| First second's p99 in ms (the same load with no restart) | `bf04972` | `68f6b82` |
+|---|---|---|
+| Plain, 25,000 a second | 14 (5), **16** (5), 12 (6) | 12 (4), 8 (9), 13 (4) |
+| HTTPS and gzip, 20,000 a second | **103** (50), **103** (88), **107** (96) | 14 (29), **32** (7), **95** (9) |
+
+**The target of 15 ms is met in plain, and missed over HTTPS in two runs of three.** The older build could not carry the HTTPS load even when warm, so that row
+shows the [cheaper HTTPS path](https-and-gzip.md) too, and the rehearsal's own share is not known.
+
+At 15,000 a second on a busier machine, four first seconds had 7, 18, 22 and 1,044 ms, and one at 12,000 had 8. In the worst the bidders used half a core in all, and we
+suspect the generator, which shared its processors. The run with 7 ms was profiled: under 2% of the request thread's samples in its first second were in code that was not
+yet optimised, and the thread was 58% busy, against 54% later. The slow runs were not profiled, so their cause is open.

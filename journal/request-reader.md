@@ -68,13 +68,58 @@ The second and third rows are why each exchange has phrases of its own. The last
 **A known cost.** Each new phrase allocates about 200 bytes, and a thread forgets every exchange's phrases at 8,192. So field
 names that never repeat, such as ids used as keys, are dear. A 1.3 KB request with 10 of them took 5.3 µs and 2.2 KB, where the cursor took
 2.5 µs and nothing. With 50 UUIDs it took 16 µs and 18 KB against 3.2 µs, which at full rate means many more collections. Answers stay right.
-The cure would be to parse without learning once a request has brought too many new phrases. It is not built.
+The [next section](#phrases-first-and-a-parser-for-the-rest) ends most of that cost.
 
 Tried on top, and dropped:
 
 - A bitmap of quotes, from a loop that the compiler can vectorise, to end strings without a branch. Syntax took 1.2 µs in one
   run and 2.2 in the next, and there was no gain with system calls between requests.
 - A short cut for plain integers: no gain.
+
+## Phrases first, and a parser for the rest
+
+Shuffled fields took 3.5 times as long as the usual order, and ten UUIDs as field names 1.7 to 2.4 times. The aim was 1.5 times for
+both, and a faster usual request. The figures here are µs for a request, on a shared AMD EPYC whose speed moved by 60% within minutes. So every
+table comes from one process that loaded each build and ran them in turn, on the bodies of `ReadingBenchmark`. Compare only within a table.
+
+**A bitmap ends the strings.** One bit marks each quote, backslash and control character. Two plain loops make it, and the compiler
+vectorises them: 0.13 µs for 2.6 KB with AVX-512, 0.17 with AVX2, and 0.68 with vectorising off. Joined into one loop they take 0.48, since the
+compiler then gives up. That may be why the earlier bitmap was quick in one run and slow in the next.
+
+| Syntax alone, against the released phrases in the same run | Usual | 8 KB | Shuffled |
+|---|---|---|---|
+| The released phrases | 1.69 | 4.03 | 6.29 |
+| One loop with no learning, scanning by the word | 2.23 | 6.00 | 2.65 |
+| The same with short names and integers apart | 1.94 | 5.34 | 2.52 |
+| That, with `Unsafe` in place of bounds checks | 1.98 | 5.29 | 2.50 |
+| Only simdjson's first stage, on the Vector API: no grammar and no names | 0.74 | 2.33 | 0.82 |
+| *Another run:* the released phrases | 1.66 | 3.95 | 6.58 |
+| The phrases on the bitmap | 1.57 | 3.29 | 6.42 |
+| No learning, on the bitmap, with a second loop for skipped parts | 1.54 | 3.28 | 1.98 |
+| The same, reading the buffers from fields and not from locals | 1.95 | 4.21 | 2.47 |
+
+The Vector API's first stage alone took nearly half of the phrases' whole time. By a count of instructions, the grammar and the names would
+have taken the rest, so it was not built further. It also needs an incubator module, and local clusters on small machines run without the compiler that makes it quick.
+A simdjson port has the same needs, and was not tried.
+
+**The parser without learning won in a loop, and lost in a bidder.** It is commit `bb4a393`. It was the simplest, made no garbage,
+and read shuffled fields in under 1.5 times its usual time. But in two bidders side by side under the same load, profiled twice in each of two runs, its syntax took
+2.7 to 3.7 µs where the phrases took 2.1 to 2.6. As a share of the thread, that was 10.6% against 8.2%, and the whole difference lay in looking up names. A loop with
+system calls and cache misses between requests did not show it, so we don't know the cause. We guess that the branch predictor is colder in a bidder.
+
+**So both stay** (`1f6f761`). The phrases read for as long as they foresee the request. At a phrase that is unknown, or after a few that were not the
+first guess, the parser goes on from that place in the same state, so nothing is read twice. The parser also teaches the phrases, which ended the separate slow grammar.
+Learning is rationed to 2,048 phrases at once and then one for every 16 requests, which bounds the garbage.
+
+| Whole read, median of 7 passes with a socket call between requests | Usual | `field` | 8 KB | Shuffled | Ids as keys | Indented |
+|---|---|---|---|---|---|---|
+| `f5b803d` | 2.53 | 3.64 | 4.86 | 9.70 | 6.23 | 2.76 |
+| `346d2d1` | 2.66 | 3.84 | 5.00 | 9.73 | 6.40 | 2.91 |
+| Now | 2.62 | 3.80 | 4.16 | **4.71** | 3.03 | 3.04 |
+
+**Shuffled fields still take 1.8 times the usual time, and the usual request is no faster to speak of.** A second loop for skipped parts gained only 3% here, and was
+dropped. So were branches in place of arithmetic for unknown fields, and a list of the quotes' places, which cost 0.33 µs to make. About 1.2 µs of the usual
+request is in the readers above the cursor, whose profile is flat.
 
 ## What was a wrong guess
 
@@ -96,7 +141,7 @@ is checked on what it states, a banner's type is read from its markup, and only 
 ## How it is checked
 
 - `CursorComparison` holds the cursor to Jackson: the same documents accepted, and the same values seen.
-  One of its cursors keeps what it has learned from every earlier document, broken ones included.
+  One of its cursors keeps what it has learned from every earlier document, broken ones included. One learns nothing, and two hand over to the parser at varying places.
 - `Untidier` respells three requests 300 ways each, and the response must not change by a byte.
 - The 40 public requests went through a running cluster, each with a campaign made to fit it. 29 got a bid on every imp.
   Five have no dollars, four have no usable format, one has an `exp` of an hour, and one is not JSON.
@@ -106,6 +151,7 @@ is checked on what it states, a banner's type is read from its markup, and only 
 | `RequestFuzzer` | 20 min | 4.6 M | Jackson refuses half a surrogate pair in a field name, and the cursor skips the field. The grammar allows it, so the comparison was changed and not the cursor |
 | `RequestFuzzer` again, with value profiles | 20 min | 4.4 M | Nothing |
 | `RequestFuzzer` on the phrases | 5 min | 1.5 M | Nothing |
+| `RequestFuzzer` on the phrases with the parser | 7 min | 2.5 M | Nothing |
 | `PriceFuzzer` | 20 min | 21.3 M | Nothing |
 
 To run one, put the module's test class path and the Jazzer jar on the class path of `com.code_intelligence.jazzer.Jazzer`,

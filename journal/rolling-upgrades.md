@@ -49,3 +49,14 @@ histories. The old backup restored likewise.
 
 One difference looked like a fault: 181 rows had other cursors than before. A cursor holds a position in every shard, and
 the forwarded wins had moved the first shard's end. The old cursors still resumed at the right rows.
+
+## Testing against the real release
+
+`NextVersion` shows that the formats can grow. It can't show that this build kept to them, since both of its sides come from today's source. So two more tests use commit 346d2d1 itself.
+
+**Its logs.** A rule that forgets to wait for format 4 would split the replicas of a fleet in mid-upgrade. The simulator's runs seldom have a zone edit across the date line, a
+restore over a midnight or a late write-off followed by a grant, so six seeded random stories were added to three of them, all applied by the release's own jars. Each log ends with a
+snapshot, which holds the final books to the release's too. As a check of the test, the one-line fix for days that share their money was applied with no gate, and 8 of the 26 cases failed.
+
+**Its fleet.** `RollingRestartTest` builds the release from git's history, has it make the cluster, and rolls that under load. Nothing is committed but the hash. After each restart
+it pauses a campaign at one of the ledger nodes, because an edit's hold crosses versions too and steady bidding does not use it.
