@@ -20,6 +20,8 @@ The first gap was short only because any one of the 500 fills it. The index lags
 | Reprice on the wallet's thread, before the permit is used | Exact and free of gaps, but a large repricing would hold up renewals. |
 | Bid at the old price for up to 150 ms, then refuse | Built. The request thread checks the time itself, so a stuck indexer can't extend it. |
 
+The 150 ms at first ran from the listing's arrival, however late that was, so a bidder that woke from a freeze could bid a price that was long gone. They now also end with the permit from before the listing.
+
 The check first read a flag and then the time. The compiler had never seen the flag set, so the first price edit threw away the compiled bid path. It is now one comparison with a time that is usually far ahead.
 
 ## Single patches

@@ -91,7 +91,7 @@ final class PlayedBidder implements Wallet.Listener {
     }
 
     @Override
-    public void priced(int campaign, long nanoUsd) {
+    public void priced(int campaign, long nanoUsd, long oldUntilNanos) {
         prices[campaign] = nanoUsd;
     }
 

@@ -70,8 +70,8 @@ public final class CampaignIndexer {
             }
 
             @Override
-            public void priced(int campaign, long nanoUsd) {
-                if (prices.list(slot(shard, campaign), 1_000 * nanoUsd)) {
+            public void priced(int campaign, long nanoUsd, long oldUntilNanos) {
+                if (prices.list(slot(shard, campaign), 1_000 * nanoUsd, oldUntilNanos)) {
                     startIndexing();
                 }
             }

@@ -5,7 +5,7 @@ import java.util.BitSet;
 
 /** Each slot's price as it is listed and as it is indexed, in nano-dollars a thousand. Any thread may use it. */
 final class Prices {
-    /** For so long the index may go on bidding at an old price. An edit's 2 s have that much to spare. */
+    /** For so long the index may go on bidding at an old price. It also needs a permit from before the new one. */
     private static final long GRACE_NANOS = 150_000_000;
 
     private static final long NEVER_NANOS = Long.MAX_VALUE / 2;
@@ -18,14 +18,13 @@ final class Prices {
     private final BitSet changed = new BitSet();
     private long[] listed = {};
     private long[] indexed = {};
-    private long changedNanos;
-    private boolean behind;
+    private long changedDueNanos;
 
     /** Far ahead while no price waits, so that a bid takes the same branch whether or not one does. */
     private volatile long dueNanos = System.nanoTime() + NEVER_NANOS;
 
     /** Says whether the price is new. */
-    synchronized boolean list(int slot, long cpmNanoUsd) {
+    synchronized boolean list(int slot, long cpmNanoUsd, long oldUntilNanos) {
         makeRoomFor(slot);
         if (listed[slot] == cpmNanoUsd) {
             return false;
@@ -34,14 +33,10 @@ final class Prices {
         if (indexed[slot] == UNKNOWN) {
             return false;
         }
-        if (changed.isEmpty()) {
-            changedNanos = System.nanoTime();
-        }
+        long due = earlier(System.nanoTime() + GRACE_NANOS, oldUntilNanos);
+        changedDueNanos = changed.isEmpty() ? due : earlier(changedDueNanos, due);
         changed.set(slot);
-        if (!behind) {
-            dueNanos = changedNanos + GRACE_NANOS;
-            behind = true;
-        }
+        dueNanos = earlier(dueNanos, due);
         return true;
     }
 
@@ -75,8 +70,7 @@ final class Prices {
         for (int i = 0; i < batch.slots.length; i++) {
             indexed[batch.slots[i]] = batch.cpmNanoUsd[i];
         }
-        behind = !changed.isEmpty();
-        dueNanos = changedNanos + (behind ? GRACE_NANOS : NEVER_NANOS);
+        dueNanos = changed.isEmpty() ? System.nanoTime() + NEVER_NANOS : changedDueNanos;
     }
 
     /** Whether the slot must not bid, as its new price is overdue in the index. It takes no lock unless some price is. */
@@ -87,6 +81,10 @@ final class Prices {
         synchronized (this) {
             return slot < listed.length && listed[slot] != indexed[slot];
         }
+    }
+
+    private static long earlier(long oneNanos, long otherNanos) {
+        return oneNanos - otherNanos < 0 ? oneNanos : otherNanos;
     }
 
     private void makeRoomFor(int slot) {

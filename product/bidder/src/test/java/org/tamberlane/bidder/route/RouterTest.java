@@ -132,6 +132,18 @@ class RouterTest {
     }
 
     @Test
+    void anOldPriceIsNotBidAtAllByABidderThatHadLostItsPermit() throws Exception {
+        indexer = _ -> {};
+        while (money.wallet().permit().isValid(System.nanoTime())) {
+            Thread.sleep(20);
+        }
+        money.reprice(0, 1_000_000);
+        stepUntil(Stops.NONE, () -> money.wallet().permit().isValid(System.nanoTime()));
+
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
+    }
+
+    @Test
     void unsentAndTestBidsUseNoMoney() throws Exception {
         Client tested = null;
         for (int i = 0; i < 50; i++) {
