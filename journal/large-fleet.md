@@ -43,6 +43,10 @@ A beat of 100 ms would save about as much again. We left it, because wins' p99 b
 
 Reading a renewal's accounts in short loops before applying it, as the ledger does, came with the beat. Renewals went from 4.8 to 2.9 of those millicores, in one profile each.
 
+At 50,000 requests a second the same comparison gave 38.4 and 29.3 millicores for the bidder's link thread, and 37.0 and 30.0 for the broker's. We had aimed at half.
+With longer turns on the request thread too, a bidder at 2,000 a second of the default workload takes 92 millicores after five minutes, 71 of them for requests.
+So 600 take 55 cores before their brokers and ledger, and the target of 35 is missed.
+
 ## Packed notices
 
 A notice crosses once to the leader and once to each remote replica, and notices were nine tenths of the bytes. Most of a notice repeats the one before it:
@@ -57,3 +61,25 @@ the profile showed decoding and encoding at 5% of a broker on the default worklo
 
 With 20 bidders a broker, we tried serving its links only every 5 ms (6ade550), and paying an account at once where its pool has money and no queue.
 Wake-ups fell from 450 to 270 a second, and the cost from 3.6 to 3.5 millicores a bidder. Neither was kept.
+
+## Hundreds of bidders on one machine
+
+`bench-fleet` runs many bidders' own links in one process, all started at once. One run of each, on 5185995:
+
+| Bidders | 48 | 200 | 600 | 1,000 |
+|---|---|---|---|---|
+| Processors | 20, shared | 20, shared | 32 | 32 |
+| All ready after, s | 6 | 38 | 45 | 77 |
+| Seconds from then to the measurement | 20 | 20 | 12 | 12 |
+| Bids without a permit | None | None | **15%** | **91%** |
+| The same in the 15 s after a broker was killed | None | None | **6%** | **88%** |
+| A win's answer, p99 in ms | 345 | 347 | **7,007** | **5,407** |
+| Cores: brokers, ledger | 0.55, 0.84 | 1.09, 1.06 | 5.4, 3.8 | 3.1, 2.8 |
+| The largest broker, MB | 668 | 1,822 | 2,252 | 2,675 |
+| Between regions, MB/s | 2.8 | 5.5 | 33 | 26 |
+| Wins on record | All | All | Not reached in time | Not reached in time |
+
+**The two large runs failed, and we don't know why.** The harness may be the cause: all its bidders share one heap, and one thread relays everything between
+regions. But the product has a loop that would look the same. A bidder that finds its broker slow opens a lease elsewhere, each lease costs 40,000 reports, and that slows
+the next broker. We saw brokers opening and ending leases in this way with 320 bidders on a starved machine, where 18% of bids had no permit, and 160 bidders there
+lost 9% of bids for 15 s after a kill. `Admission` is meant to stop that loop. Run this on separate machines before trusting a start of 600 bidders at once.
