@@ -69,7 +69,9 @@ function fetchAnywhere(path, token, request) {
       }
       if (answered) {
         clearTimeout(timer);
-        tried.forEach((other) => other !== abort && other.abort());
+        for (const other of tried) {
+          if (other !== abort) other.abort();
+        }
         resolve(outcome);
       } else if (!askNext() && waiting === 0) {
         (isResponse ? resolve : reject)(outcome);
