@@ -69,7 +69,7 @@ function fetchAnywhere(path, token, request) {
       }
       if (answered) {
         clearTimeout(timer);
-        for (const other of tried) {
+        for (const other of tried.values()) {
           if (other !== abort) other.abort();
         }
         resolve(outcome);
