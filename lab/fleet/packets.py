@@ -1,5 +1,6 @@
 """Times answers from packet in to packet out on a bidder's machine, which tells the bidder from the network."""
 
+import gzip
 import json
 import shutil
 import struct
@@ -15,6 +16,7 @@ SAMPLED = "((tcp dst port {0} and tcp[0:2] & 30 = 0) or (tcp src port {0} and tc
 FILE_HEADER_BYTES = 24
 PACKET_HEADER = struct.Struct("<IIII")
 LINK_HEADER_BYTES = 20
+IP_AND_TCP = struct.Struct("!2xH8x4s4sHHII")
 STEPS_PER_MILLISECOND = 10
 
 
@@ -32,23 +34,30 @@ def timed(machine: Machine) -> Iterator[None]:
     yield
     tcpdump.terminate()
     machine.finish("tcpdump", tcpdump)
-    counts = Counter(f"{second} {int(millis * STEPS_PER_MILLISECOND)}" for second, millis in answers(capture, port))
-    (machine.out / "packets.json").write_text(json.dumps(counts))
+    save_counts(capture, port, machine.out)
 
 
-def answers(capture: Path, port: int) -> Iterator[tuple[int, float]]:
-    """For each bid request, the second of its first packet, and the milliseconds until its answer's first."""
-    asked: dict[tuple[bytes, int], float] = {}
+def save_counts(capture: Path, port: int, out: Path) -> None:
+    counts = Counter(f"{second} {steps} {int(is_bid)}" for second, steps, is_bid in answers(capture, port))
+    (out / "packets.json.gz").write_bytes(gzip.compress(json.dumps(counts, sort_keys=True).encode()))
+
+
+def answers(capture: Path, port: int) -> Iterator[tuple[int, int, bool]]:
+    """For each bid request, the second of its first packet, the steps of time until its answer's, and whether that bid."""
+    # By the client's address and port, and the sequence number that ends the request. It is None once answered, since
+    # either packet may be sent again.
+    asked: dict[tuple[bytes, int, int], float | None] = {}
     with capture.open("rb") as file:
         file.seek(FILE_HEADER_BYTES)
         while header := file.read(PACKET_HEADER.size):
             seconds, micros, length, _ = PACKET_HEADER.unpack(header)
             now = seconds + micros / 1e6
             ip = file.read(length)[LINK_HEADER_BYTES:]
-            source, destination, source_port, destination_port = struct.unpack_from("!4s4sHH", ip, 12)
+            total, source, destination, source_port, destination_port, sequence, ack = IP_AND_TCP.unpack_from(ip)
             payload_start = 20 + (ip[32] >> 4) * 4
             if destination_port == port and ip.startswith(b"POST", payload_start):
-                asked.setdefault((source, source_port), now)
-            elif ip.startswith(b"HTTP", payload_start) and (destination, destination_port) in asked:
-                since = asked.pop((destination, destination_port))
-                yield int(since), (now - since) * 1000
+                asked.setdefault((source, source_port, (sequence + total - payload_start) % 2**32), now)
+            elif ip.startswith(b"HTTP", payload_start) and (since := asked.get((destination, destination_port, ack))):
+                asked[destination, destination_port, ack] = None
+                steps = int((now - since) * 1000 * STEPS_PER_MILLISECOND)
+                yield int(since), steps, ip.startswith(b"HTTP/1.1 200", payload_start)

@@ -12,7 +12,7 @@ from packets import STEPS_PER_MILLISECOND
 from sampling import INTERVAL_SECONDS
 
 ROLES = ("bidder", "broker", "ledger")
-SHED = "no_bids_total{reason=overload}"
+SHED = ("no_bids_total{reason=overload}", "no_bids_total{reason=deadline}")
 COLUMNS = (
     "second  requests/s  missed%  shed%  bid%  p99 ms: median worst  inside p99 max"
     "  wins/s  acked/s  failed/s  win p99  spool MB  cores: bidder broker ledger  steal"
@@ -27,6 +27,7 @@ class Run:
         self.rows: dict[int, list[Sums]] = defaultdict(list)
         self.samples: dict[tuple[int, str], Sums] = defaultdict(lambda: defaultdict(float))
         self.inside: dict[int, Counter[int]] = defaultdict(Counter)
+        self.slowest_bid_steps = 0
         for folder in folders:
             self.read(folder)
 
@@ -40,10 +41,11 @@ class Run:
                 for role, sums in sample.items():
                     for name, value in sums.items():
                         self.samples[second, role][name] += value
-        for file in folder.glob("packets.json"):
+        for file in folder.glob("packets.json.gz"):
             start = int((folder / "start").read_text())
-            for key, count in json.loads(file.read_text()).items():
-                second, step = map(int, key.split())
+            for key, count in json.loads(gzip.decompress(file.read_bytes())).items():
+                second, step, is_bid = map(int, key.split())
+                self.slowest_bid_steps = max(self.slowest_bid_steps, step * is_bid)
                 self.inside[second - start][step] += count
 
     def rate(self, role: str, name: str, span: range) -> float:
@@ -60,9 +62,9 @@ class Run:
         def rate(name: str) -> float:
             return sum(self.column(name, span)) / len(span)
 
-        requests = max(1e-9, rate("requests"))
+        requests = max(1, rate("requests"))
         missed = (rate("requests") - rate("on_time")) / requests
-        shed = self.rate("bidder", SHED, span) / requests
+        shed = sum(self.rate("bidder", name, span) for name in SHED) / requests if rate("requests") else 0
         p99s = self.column("p99_ms", span) or [0]
         inside_p99, inside_max = self.inside_millis(span, (0.99, 1))
         bidder, broker, ledger = (self.rate(role, "cpu", span) for role in ROLES)
@@ -80,6 +82,7 @@ class Run:
         print(COLUMNS)
         for second in range(0, max(second for second, _ in self.samples), INTERVAL_SECONDS):
             print(self.line(range(second, second + INTERVAL_SECONDS)))
+        print(f"The slowest bid inside a bidder's machine took {self.slowest_bid_steps / STEPS_PER_MILLISECOND} ms.")
 
     def print_span(self, span: range) -> None:
         print(f"\nFrom second {span.start} to {span.stop}:\n{self.line(span)}")
