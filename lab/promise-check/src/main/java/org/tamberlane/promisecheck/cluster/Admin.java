@@ -25,6 +25,7 @@ import org.tamberlane.promisecheck.history.History.WinLine;
 /** The admin API. */
 public final class Admin {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String MERGE_PATCH = "Content-Type: application/merge-patch+json";
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final String token;
@@ -36,12 +37,27 @@ public final class Admin {
     /** Tries the nodes in turn until one acknowledges. A bare socket tells when the request had left. */
     public List<Attempt> write(List<Node> nodes, String method, String path, String type, String body)
             throws IOException, InterruptedException {
+        return send(nodes, method, path, "Content-Type: " + type, body);
+    }
+
+    public List<Attempt> patch(List<Node> nodes, String campaign, String patch)
+            throws IOException, InterruptedException {
+        return send(nodes, "PATCH", "/v1/campaigns/" + campaign, MERGE_PATCH, patch);
+    }
+
+    public void patchOnce(List<Node> nodes, String campaign, String patch, String key)
+            throws IOException, InterruptedException {
+        send(nodes, "PATCH", "/v1/campaigns/" + campaign, MERGE_PATCH + "\r\nIdempotency-Key: " + key, patch);
+    }
+
+    private List<Attempt> send(List<Node> nodes, String method, String path, String headers, String body)
+            throws IOException, InterruptedException {
         byte[] request = String.join(
                         "\r\n",
                         method + " " + path + " HTTP/1.1",
                         "Host: localhost",
                         "Authorization: Bearer " + token,
-                        "Content-Type: " + type,
+                        headers,
                         "Content-Length: " + body.getBytes(UTF_8).length,
                         "Connection: close",
                         "",

@@ -10,10 +10,12 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.DoubleStream;
 import org.tamberlane.promisecheck.history.History;
 
 /** A local cluster, worked only through {@code bin/tamberlane cluster}, cluster.json and signals. */
@@ -27,6 +29,39 @@ public record Cluster(Path dir) {
     /** Starts a node, under its own wall clock if it has been given one. */
     public void start(Node node) throws IOException, InterruptedException {
         command(new WallClocks(this).environment(node), "start", node.name());
+    }
+
+    /** Kills these nodes, and starts them with these JVM options. */
+    public void restart(List<Node> nodes, String javaOptions) throws IOException, InterruptedException {
+        kill(nodes);
+        for (Node node : nodes) {
+            command(Map.of("TAMBERLANE_JAVA_OPTS", javaOptions), "start", node.name());
+        }
+        awaitReady();
+    }
+
+    /** Changes the fleet file, and waits until every ledger node has that window in force. */
+    public void setWinWindow(long seconds) throws IOException, InterruptedException {
+        Path file = dir.resolve("fleet.yaml");
+        Path next = Files.writeString(dir.resolve("fleet.next"), withWinWindow(Files.readString(file), seconds));
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        long giveUp = History.now() + 30 * History.SECOND;
+        for (Node ledger : nodes("ledger")) {
+            while (series(ledger, "tamberlane_ledger_win_window_seconds")
+                            .map(value -> Math.abs(value - seconds))
+                            .max()
+                            .orElse(1)
+                    > 0) {
+                if (History.now() > giveUp) {
+                    throw new IOException(ledger.name() + " had not taken the new win_window after 30 s");
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    public static String withWinWindow(String fleetFile, long seconds) {
+        return fleetFile.replaceFirst("(win_window\"?:) *[\"\\w]+", "$1 \"" + seconds + "s\"");
     }
 
     /** Kills a node, and runs it on an edited copy of the fleet file. The caller ends the process. */
@@ -48,14 +83,17 @@ public record Cluster(Path dir) {
 
     /** The sum of a gauge's series, or 0 if the node does not answer. */
     public static double gauge(Node node, String name) {
+        return series(node, name).sum();
+    }
+
+    private static DoubleStream series(Node node, String name) {
         try (var text = get(node, "/metrics").getInputStream()) {
             return new String(text.readAllBytes(), UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(name))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))));
         } catch (IOException down) {
-            return 0;
+            return DoubleStream.empty();
         }
     }
 

@@ -4,8 +4,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tamberlane.promisecheck.history.Dollars;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Campaign;
@@ -15,9 +20,17 @@ import org.tamberlane.promisecheck.history.Scenario;
 public final class Campaigns {
     static final int BULK_GROUP_SIZE = 30;
     static final String ROOMY = "roomy";
+    /** Every bid of a campaign with this prefix is won, and billed after its money has lapsed. */
+    static final String BILLED_LATE = "late-";
+
+    private static final Set<Fault> WITH_NEW_CAMPAIGNS =
+            Set.of(Fault.PAUSE_OF_UNKNOWN_CAMPAIGN, Fault.BRIEFLY_LONG_WINDOW);
+    /** Enough that each shard is likely to get one. */
+    private static final int NEW_PER_FAULT = 4;
+
     private static final long PLENTY = 100_000_000_000_000L;
     private final List<Campaign> byShareOfTraffic = new ArrayList<>();
-    private final StringBuilder jsonLines = new StringBuilder();
+    private final Map<String, String> jsonById = new LinkedHashMap<>();
     private final RandomGenerator random;
     private final History history;
     private final String zone;
@@ -42,16 +55,37 @@ public final class Campaigns {
             add("pause-" + fault.ordinal(), 4, 0, false, "daily_budget");
             add("cut-daily-" + fault.ordinal(), 4, 0, false, "daily_budget");
             add("cut-total-" + fault.ordinal(), 4, 0, false, "total_budget");
+            add("price-" + fault.ordinal(), 2, 0, false, "daily_budget");
+            newDuring(fault).forEach(id -> add(id, 2, 0, false, "daily_budget"));
+        }
+        if (history.scenario() == Scenario.LINKS) {
+            for (int i = 0; i < 4; i++) {
+                add(BILLED_LATE + i, 4, random.nextInt(20, 60), false, i % 2 == 0 ? "daily_budget" : "total_budget");
+            }
         }
         for (int i = 0; i < 2 * BULK_GROUP_SIZE; i++) {
             add("bulk-" + i, 1, 0, false, "daily_budget");
         }
         add(ROOMY, 30, 0, false, "daily_budget");
         add("even", 10, 0, false, "daily_budget");
+        define(History.FLOODED, "\"daily_budget\":\"100000\"", 10_000);
     }
 
+    /** The campaigns that exist from the start. */
     public String jsonLines() {
-        return jsonLines.toString();
+        return jsonLines(
+                jsonById.keySet().stream().filter(id -> !id.startsWith("new-")).toList());
+    }
+
+    String jsonLines(List<String> ids) {
+        return ids.stream().map(jsonById::get).collect(Collectors.joining());
+    }
+
+    /** The campaigns that get requests from the start, and are created only during this fault. */
+    static List<String> newDuring(Fault fault) {
+        return IntStream.range(0, WITH_NEW_CAMPAIGNS.contains(fault) ? NEW_PER_FAULT : 0)
+                .mapToObj(i -> "new-" + fault.ordinal() + "-" + i)
+                .toList();
     }
 
     Campaign draw(RandomGenerator generator) {
@@ -69,7 +103,11 @@ public final class Campaigns {
         }
         String budgets = "\"%s\":\"%s\"".formatted(tightField, Dollars.write(budget))
                 + (tightField.equals("total_budget") ? ",\"daily_budget\":\"100000\"" : "");
-        jsonLines.append("""
+        define(id, budgets, cost);
+    }
+
+    private void define(String id, String budgets, long cost) {
+        jsonById.put(id, """
                 {"id":"%s","advertiser":"acme",%s,"bid_cpm":"%s","pacing":"%s","time_zone":"%s","end_time":"%s",\
                 "targeting":{"properties":["%s.example"]},"creatives":[{"id":"c","type":"banner",\
                 "sizes":["300x250"],"markup":"<b>ad</b>","domain":"acme.example"}]}

@@ -3,6 +3,7 @@ package org.tamberlane.promisecheck.drive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ record Faults(
         Admin admin,
         History history,
         Tasks tasks,
+        Campaigns campaigns,
         Notices notices,
         Calendar calendar,
         RandomGenerator random) {
@@ -29,7 +31,10 @@ record Faults(
         List<Fault> faults = Fault.of(history.scenario());
         // Midnight comes at a set time, and a backlog must not find other campaigns' wins in the spool.
         boolean ordered = history.scenario() == Scenario.DAYS || history.scenario() == Scenario.SPOOLS;
-        for (Fault fault : ordered ? faults : shuffled(faults)) {
+        List<Fault> order = ordered ? new ArrayList<>(faults) : shuffled(faults);
+        // Money leased under a long window may wait for it, so no other fault's pause may follow.
+        order.sort(Comparator.comparing(fault -> fault == Fault.BRIEFLY_LONG_WINDOW));
+        for (Fault fault : order) {
             if (ON_SETTLED_LEADER.contains(fault)) {
                 Thread.sleep(9000);
             }
@@ -45,14 +50,14 @@ record Faults(
         switch (history.scenario()) {
             case CRASHES -> new CrashFaults(cluster, disrupt, targets, random).cause(fault);
             case LINKS -> new LinkFaults(cluster, disrupt, targets, random).cause(fault);
-            case SPOOLS -> new SpoolFaults(cluster, disrupt, targets, notices, tasks).cause(fault);
+            case SPOOLS -> new SpoolFaults(cluster, disrupt, targets, notices, tasks, history).cause(fault);
             case DAYS -> new ClockFaults(cluster, disrupt, targets, calendar, random).cause(fault);
         }
     }
 
     private Targets draw(Fault fault) throws IOException, InterruptedException {
         List<Node> ledgers = shuffled(cluster.nodes("ledger"));
-        var cuts = new Cuts(admin, history, tasks, fault, ledgers.getFirst(), random);
+        var cuts = new Cuts(admin, history, tasks, campaigns, fault, ledgers.getFirst(), random);
         for (int attempt = 0; attempt < 50; attempt++) {
             String name = admin.leader(ledgers.getFirst());
             List<Node> leader = Targets.only(ledgers, node -> node.name().equals(name));

@@ -44,8 +44,43 @@ record LinkFaults(Cluster cluster, Disruptions disrupt, Targets targets, RandomG
                 compete(followers.getLast());
                 disrupt.freeze(List.of(leader), 4000, () -> targets.cuts().singly(followers));
             }
+            case EDIT_STORM -> {
+                targets.cuts().storm(targets.ledgers(), History.now() + 5 * History.SECOND);
+                Thread.sleep(2000);
+                targets.cuts().singly(Targets.outside(leader.region(), followers));
+                Thread.sleep(3000);
+            }
+            case PAUSE_OF_UNKNOWN_CAMPAIGN ->
+                disrupt.breakLinks(
+                        List.of("cut", leader.name(), followers.getFirst().name()), List.of(), List.of(), () -> {
+                            targets.cuts().createNew(List.of(leader));
+                            targets.cuts().pauseNew(followers);
+                            targets.cuts().singly(followers);
+                            Thread.sleep(3500);
+                        });
+            case REPEATED_KEYED_EDIT -> {
+                targets.cuts().keyedUndoing(followers.getFirst());
+                targets.cuts().singly(targets.ledgers());
+                targets.cuts().awaitAcknowledged();
+                for (Node ledger : targets.ledgers()) {
+                    targets.cuts().keyedUndoing(ledger);
+                }
+            }
+            case BRIEFLY_LONG_WINDOW -> brieflyLongWindow();
             default -> throw new IllegalArgumentException(fault.name());
         }
+    }
+
+    private void brieflyLongWindow() throws IOException, InterruptedException {
+        long from = History.now();
+        cluster.setWinWindow(95);
+        Thread.sleep(3000);
+        cluster.setWinWindow(History.WIN_WINDOW / History.SECOND);
+        Thread.sleep(10_000); // the ledger tells the two windows' money apart to within this
+        disrupt.ended(Condition.LONG_WINDOW, "", from);
+        targets.cuts().createNew(targets.ledgers());
+        Thread.sleep(2000);
+        targets.cuts().pauseNew(targets.ledgers());
     }
 
     private void compete(Node ledger) throws InterruptedException {

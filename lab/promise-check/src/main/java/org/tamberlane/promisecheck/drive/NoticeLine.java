@@ -59,7 +59,7 @@ final class NoticeLine {
         }
     }
 
-    private static String request(String method, String url) {
+    static String request(String method, String url) {
         URI given = URI.create(url);
         return method + " " + given.getRawPath() + "?" + given.getRawQuery()
                 + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";

@@ -5,6 +5,7 @@ import static org.tamberlane.promisecheck.history.History.SECOND;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.tamberlane.promisecheck.cluster.Node;
 import org.tamberlane.promisecheck.history.Dollars;
@@ -56,7 +57,7 @@ public final class Notices {
         }
 
         void play() throws IOException, InterruptedException {
-            long bid = campaign.bidCost();
+            long bid = bidCost();
             long price = random.nextLong(bid / 3, bid + 1);
             int draw = random.nextInt(1000);
             if (!tasks.sleep(random.nextLong(random.nextInt(5) == 0 ? 9 * SECOND : SECOND / 2))) {
@@ -66,6 +67,8 @@ public final class Notices {
                 send(Kind.MOVES_NO_MONEY, priced(price), 0);
             } else if (campaign.alwaysWins()) {
                 win(bid);
+            } else if (campaign.id().startsWith(Campaigns.BILLED_LATE)) {
+                winAfter(random.nextLong(35 * SECOND, 50 * SECOND), bid);
             } else if (draw < 120) {
                 win(price);
             } else if (draw < 150) { // repeated at once, and again after the window
@@ -94,10 +97,11 @@ public final class Notices {
         }
 
         private void unpriced() throws IOException, InterruptedException {
-            retry(
-                    Kind.WIN,
-                    winUrl.replace(PRICE, random.nextBoolean() ? "" : "%24%7BAUCTION_PRICE%7D"),
-                    campaign.bidCost());
+            retry(Kind.WIN, winUrl.replace(PRICE, random.nextBoolean() ? "" : "%24%7BAUCTION_PRICE%7D"), bidCost());
+        }
+
+        private long bidCost() {
+            return Objects.requireNonNull(request.bid()).cost();
         }
 
         /** A pixel fires without the price, before the billing call or after it, and both are repeated. */

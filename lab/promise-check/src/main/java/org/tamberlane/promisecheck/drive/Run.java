@@ -46,7 +46,7 @@ public final class Run {
         }
         Thread.sleep(8000);
         try {
-            new Faults(cluster, admin, history, tasks, notices, calendar, random.split()).causeAll();
+            new Faults(cluster, admin, history, tasks, campaigns, notices, calendar, random.split()).causeAll();
         } catch (IOException failure) {
             history.mishaps().add(failure.toString());
         }

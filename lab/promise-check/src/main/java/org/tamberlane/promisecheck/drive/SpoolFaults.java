@@ -5,13 +5,22 @@ import static org.tamberlane.promisecheck.history.History.SECOND;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tamberlane.promisecheck.cluster.Cluster;
 import org.tamberlane.promisecheck.cluster.Node;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Condition;
 
 /** Faults that come between a win and the money that is held for it. */
-record SpoolFaults(Cluster cluster, Disruptions disrupt, Targets targets, Notices notices, Tasks tasks) {
+record SpoolFaults(
+        Cluster cluster, Disruptions disrupt, Targets targets, Notices notices, Tasks tasks, History history) {
+    /** Leaves much of the ledger uncompiled, so that one machine can bring more wins than it commits. */
+    private static final String SLOW_LEDGER = Stream.of(
+                    "org.tamberlane.books.*", "org.tamberlane.escrow.*", "java.util.*", "java.lang.String*")
+            .map(classes -> " -XX:CompileCommand=exclude," + classes + "::*")
+            .collect(Collectors.joining("", "-XX:CompileCommand=quiet", ""));
+
     void cause(Fault fault) throws IOException, InterruptedException {
         switch (fault) {
             case OTHER_WIN_WINDOW -> otherWindow();
@@ -27,14 +36,14 @@ record SpoolFaults(Cluster cluster, Disruptions disrupt, Targets targets, Notice
                                     node -> node.region().equals(targets.minorRegion())),
                             () -> {});
                 });
+            case WIN_FLOOD -> flood();
             default -> throw new IllegalArgumentException(fault.name());
         }
     }
 
     private void otherWindow() throws IOException, InterruptedException {
         Node bidder = targets.bidder();
-        Process process = cluster.restartWithOwnFile(
-                bidder, file -> file.replaceFirst("(win_window\"?:) *[\"\\w]+", "$1 \"90s\""));
+        Process process = cluster.restartWithOwnFile(bidder, file -> Cluster.withWinWindow(file, 90));
         long from = History.now();
         try {
             cluster.awaitReady();
@@ -64,6 +73,19 @@ record SpoolFaults(Cluster cluster, Disruptions disrupt, Targets targets, Notice
             Thread.sleep(40);
         }
         notices.swamp("");
+    }
+
+    private void flood() throws IOException, InterruptedException {
+        cluster.restart(cluster.nodes("ledger"), SLOW_LEDGER);
+        var flood = new Flood(cluster.nodes("bidder"), history, tasks);
+        flood.collectBids();
+        flood.sendWins();
+        Thread.sleep(1000);
+        targets.cuts().singly(targets.ledgers());
+        Thread.sleep(2500);
+        flood.awaitHalfOfTheAnswers();
+        cluster.restart(cluster.nodes("ledger"), ""); // The wins that still wait get 503.
+        flood.awaitAnswers();
     }
 
     private void watchSpool(Node bidder, long until) throws InterruptedException {

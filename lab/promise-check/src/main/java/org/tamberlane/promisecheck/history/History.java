@@ -18,6 +18,8 @@ public record History(
         Collection<Request> requests,
         Collection<Notice> notices,
         Collection<Cut> cuts,
+        Collection<PriceEdit> priceEdits,
+        Collection<FloodWin> floodWins,
         Collection<Isolation> isolations,
         Collection<Episode> episodes,
         Collection<Day> days,
@@ -28,12 +30,17 @@ public record History(
     public static final long SECOND = 1_000_000;
     public static final long WIN_WINDOW = 10 * SECOND;
     public static final long HORIZON = 100 * SECOND;
+    /** The campaign of the {@link FloodWin}s. It is not among the {@code campaigns}. */
+    public static final String FLOODED = "flooded";
+
     private static final long START_NANOS = System.nanoTime();
 
     public static History empty(Scenario scenario) {
         return new History(
                 scenario,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
@@ -98,6 +105,12 @@ public record History(
     /** A pause is a cut to zero. The last attempt is the one that was acknowledged. */
     public record Cut(String campaign, String during, long budget, boolean bulk, List<Attempt> attempts) {}
 
+    /** The only change of that campaign's price. */
+    public record PriceEdit(String campaign, String during, long cost, List<Attempt> attempts) {}
+
+    /** The only notice of a bid that was asked for outside the timed load. */
+    public record FloodWin(String bid, long cost, long sent, long answered, int status) {}
+
     /** An edit, written in full to a node at {@code sent}. It was answered, or given up, after {@code lastSilent}. */
     public record Attempt(String node, long sent, long lastSilent, long answered, int status) {}
 
@@ -110,6 +123,8 @@ public record History(
         LEDGER_WHOLE,
         /** The region's bidder ran with a longer {@code win_window} in its own fleet file. */
         OTHER_WINDOW,
+        /** The ledger's {@code win_window} may have been longer. */
+        LONG_WINDOW,
         /** The region's bidder had wins in its spool, none of them of a campaign that was cut. */
         BACKLOG
     }

@@ -1,6 +1,7 @@
 package org.tamberlane.promisecheck.judge;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.tamberlane.promisecheck.history.History;
@@ -8,6 +9,7 @@ import org.tamberlane.promisecheck.history.History.Bid;
 import org.tamberlane.promisecheck.history.History.Condition;
 import org.tamberlane.promisecheck.history.History.Episode;
 import org.tamberlane.promisecheck.history.History.Isolation;
+import org.tamberlane.promisecheck.history.History.PriceEdit;
 import org.tamberlane.promisecheck.history.History.Request;
 
 /** What bids say, and when they come. */
@@ -21,10 +23,13 @@ final class BidChecks {
             Bid bid = request.bid();
             long cost = Objects.requireNonNull(evidence.history.campaigns().get(request.campaign()))
                     .bidCost();
+            PriceEdit edit = evidence.priceEditByCampaign.get(request.campaign());
             verdict.expect(
                     bid == null
                             ? request.status() == 204 || request.status() == 0
-                            : ids.add(bid.id()) && bid.campaign().equals(request.campaign()) && bid.cost() == cost,
+                            : ids.add(bid.id())
+                                    && bid.campaign().equals(request.campaign())
+                                    && (bid.cost() == cost || (edit != null && bid.cost() == edit.cost())),
                     request::toString);
         }
         return verdict;
@@ -50,6 +55,26 @@ final class BidChecks {
         }
         return verdict.note(undecided + " undecided because the checker paused; the closest call had at most "
                 + leastMargin / 1000 + " ms to spare");
+    }
+
+    static Verdict newPrices(Evidence evidence) {
+        var verdict = new Verdict("5 A new price takes hold in 2 s");
+        long worst = 0;
+        for (PriceEdit edit : evidence.history.priceEdits()) {
+            long arrived = evidence.arrival(edit.attempts());
+            List<Story> stories = evidence.stories(edit.campaign());
+            long latest = stories.stream()
+                    .filter(story -> story.bid().cost() != edit.cost())
+                    .mapToLong(story -> story.request().lastSilent() - arrived)
+                    .max()
+                    .orElse(0);
+            worst = Math.max(worst, latest);
+            verdict.expect(latest <= Evidence.CUT_TIME, () -> "the old price after " + latest / 1000 + " ms: " + edit);
+            verdict.expect(
+                    stories.stream().anyMatch(story -> story.bid().cost() == edit.cost()),
+                    () -> "no bid at the new price: " + edit);
+        }
+        return verdict.note("the last bid at an old price came after " + worst / 1000 + " ms");
     }
 
     static Verdict expiry(Evidence evidence) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.promisecheck.history.History.Attempt;
 import org.tamberlane.promisecheck.history.History.Campaign;
@@ -71,10 +72,48 @@ final class BudgetChecks {
         return verdict;
     }
 
+    /**
+     * Once acknowledged wins have used up a budget, charged or written off, nothing more may be granted. Later bids can
+     * then win only the money that was already leased, which is at most one budget. Only budgets with a write-off count.
+     */
+    static Verdict lateBills(Evidence evidence) {
+        var verdict = new Verdict("2 Late bills stop the bidding");
+        double worst = 0;
+        for (Campaign campaign : evidence.history.campaigns().values()) {
+            for (List<Story> stories : evidence.storiesByBudget(campaign.id())) {
+                List<Story> wins = stories.stream()
+                        .filter(story -> story.acknowledged() != Story.NEVER)
+                        .sorted(Comparator.comparingLong(Story::acknowledged))
+                        .toList();
+                long usedUp = Story.NEVER;
+                long billed = 0;
+                for (Story win : wins) {
+                    billed += win.owed();
+                    usedUp = billed >= campaign.budget() ? Math.min(usedUp, win.acknowledged()) : usedUp;
+                }
+                long since = usedUp;
+                if (since != Story.NEVER && wins.stream().anyMatch(win -> win.charged() < win.owed())) {
+                    long later = wins.stream()
+                            .filter(win -> win.request().writeBegan() > since)
+                            .mapToLong(Story::owed)
+                            .sum();
+                    verdict.expect(
+                            later <= campaign.budget(),
+                            () -> campaign + " won " + later + " after its bills had reached its budget");
+                    worst = Math.max(worst, (double) billed / campaign.budget());
+                }
+            }
+        }
+        return verdict.note("the largest bill was %.2f budgets".formatted(worst));
+    }
+
     static Verdict cuts(Evidence evidence) {
-        var verdict = new Verdict("5 A cut takes hold in 2 s");
+        return cuts(evidence, new Verdict("5 A cut takes hold in 2 s"), cut -> true);
+    }
+
+    static Verdict cuts(Evidence evidence, Verdict verdict, Predicate<Cut> judged) {
         Map<String, Long> worstMillis = new TreeMap<>();
-        for (Cut cut : evidence.history.cuts()) {
+        for (Cut cut : evidence.history.cuts().stream().filter(judged).toList()) {
             long start = evidence.start(cut);
             long[] latest = {0};
             atEachBid(evidence, cut.campaign(), (story, exposure) -> {

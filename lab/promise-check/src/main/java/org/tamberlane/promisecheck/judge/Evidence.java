@@ -19,6 +19,7 @@ import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.Day;
 import org.tamberlane.promisecheck.history.History.Episode;
 import org.tamberlane.promisecheck.history.History.Notice;
+import org.tamberlane.promisecheck.history.History.PriceEdit;
 import org.tamberlane.promisecheck.history.History.Request;
 import org.tamberlane.promisecheck.history.History.Spend;
 import org.tamberlane.promisecheck.history.History.WinLine;
@@ -31,6 +32,7 @@ final class Evidence {
     final Collection<WinLine> winLog;
     final List<Story> stories = new ArrayList<>();
     final Map<String, Cut> cutByCampaign = new HashMap<>();
+    final Map<String, PriceEdit> priceEditByCampaign = new HashMap<>();
     private final Map<String, List<Story>> storiesByCampaign;
     private final Map<String, List<Spend>> readsByCampaign;
     private final List<long[]> outages = new ArrayList<>();
@@ -54,6 +56,7 @@ final class Evidence {
                 stories.stream().collect(groupingBy(story -> story.request().campaign()));
         readsByCampaign = history.spendReads().stream().collect(groupingBy(Spend::campaign));
         history.cuts().forEach(cut -> cutByCampaign.put(cut.campaign(), cut));
+        history.priceEdits().forEach(edit -> priceEditByCampaign.put(edit.campaign(), edit));
         long[] commits = acknowledgements(stories);
         for (int i = 1; i < commits.length; i++) {
             long middle = (commits[i] + commits[i - 1]) / 2;
@@ -108,9 +111,9 @@ final class Evidence {
     }
 
     /** When the first node got the edit and did not refuse it in time. A frozen node gets it as it wakes. */
-    long arrival(Cut cut) {
-        long first = cut.attempts().getLast().answered();
-        for (Attempt attempt : cut.attempts()) {
+    long arrival(List<Attempt> attempts) {
+        long first = attempts.getLast().answered();
+        for (Attempt attempt : attempts) {
             long arrived = attempt.sent();
             for (Episode freeze : episodes(Condition.FROZEN)
                     .sorted(Comparator.comparingLong(Episode::from))
@@ -129,7 +132,7 @@ final class Evidence {
 
     /** When a cut's 2 s begin. */
     long start(Cut cut) {
-        return cut.bulk() ? cut.attempts().getLast().answered() : arrival(cut);
+        return cut.bulk() ? cut.attempts().getLast().answered() : arrival(cut.attempts());
     }
 
     List<Spend> reads(String campaign) {

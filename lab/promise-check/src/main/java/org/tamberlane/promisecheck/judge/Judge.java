@@ -35,12 +35,19 @@ public final class Judge {
                 ReturnChecks.released(evidence),
                 ReturnChecks.spentElsewhere(evidence),
                 BudgetChecks.cuts(evidence),
+                BidChecks.newPrices(evidence),
                 BudgetChecks.refusals(evidence),
                 BidChecks.silentWhenCutOff(evidence)));
         if (history.scenario() == Scenario.SPOOLS) {
             verdicts.add(BidChecks.expiry(evidence));
             verdicts.add(WinChecks.spooledPastHorizon(evidence));
             verdicts.add(ReturnChecks.releasedDespiteBacklog(evidence));
+            verdicts.add(FloodChecks.savedOnce(evidence));
+            verdicts.add(FloodChecks.cuts(evidence));
+        }
+        if (history.scenario() == Scenario.LINKS) {
+            verdicts.add(BudgetChecks.lateBills(evidence));
+            verdicts.add(ReturnChecks.releasedAfterLongWindow(evidence));
         }
         return verdicts;
     }

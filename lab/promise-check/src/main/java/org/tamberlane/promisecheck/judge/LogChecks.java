@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Kind;
 import org.tamberlane.promisecheck.history.History.Spend;
 import org.tamberlane.promisecheck.history.History.WinLine;
@@ -23,6 +24,9 @@ final class LogChecks {
         Map<String, Story> byRequest = new HashMap<>();
         evidence.stories.forEach(story -> byRequest.put(story.request().id(), story));
         for (WinLine line : evidence.winLog) {
+            if (line.campaign().equals(History.FLOODED)) {
+                continue; // see FloodChecks
+            }
             Story story = byRequest.get(line.request());
             verdict.expect(
                     story != null

@@ -8,6 +8,7 @@ import org.tamberlane.promisecheck.history.History.Campaign;
 import org.tamberlane.promisecheck.history.History.Condition;
 import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.Day;
+import org.tamberlane.promisecheck.history.History.Episode;
 import org.tamberlane.promisecheck.history.History.Spend;
 
 /** Whether money comes back from nodes that died or were cut off. */
@@ -31,6 +32,25 @@ final class ReturnChecks {
                 read -> evidence.during(Condition.BACKLOG, read.asked()));
     }
 
+    /** Judges the campaigns that first bid after a longer window, if bids show that it was in force. */
+    static Verdict releasedAfterLongWindow(Evidence evidence) {
+        long shortAgain = evidence.episodes(Condition.LONG_WINDOW)
+                .filter(episode -> evidence.stories.stream()
+                        .anyMatch(story -> story.bid().exp() > WIN_WINDOW
+                                && episode.covers(story.request().writeBegan())))
+                .mapToLong(Episode::until)
+                .max()
+                .orElse(Story.NEVER);
+        return released(
+                evidence,
+                new Verdict("4 Newer money waits only for its own window"),
+                read -> evidence.stories(read.campaign()).stream()
+                                .mapToLong(story -> story.request().writeBegan())
+                                .min()
+                                .orElse(0)
+                        > shortAgain);
+    }
+
     private static Verdict released(Evidence evidence, Verdict verdict, Predicate<Spend> judged) {
         long worst = 0;
         long worstOnTheClock = 0;
@@ -38,7 +58,7 @@ final class ReturnChecks {
             if (cut.budget() > 0) {
                 continue;
             }
-            long arrived = evidence.arrival(cut);
+            long arrived = evidence.arrival(cut.attempts());
             for (Spend read :
                     evidence.reads(cut.campaign()).stream().filter(judged).toList()) {
                 long waited = evidence.timeWithLedger(arrived, read.asked());

@@ -5,6 +5,7 @@ import static org.tamberlane.promisecheck.history.History.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Attempt;
@@ -14,9 +15,11 @@ import org.tamberlane.promisecheck.history.History.Condition;
 import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.Day;
 import org.tamberlane.promisecheck.history.History.Episode;
+import org.tamberlane.promisecheck.history.History.FloodWin;
 import org.tamberlane.promisecheck.history.History.Isolation;
 import org.tamberlane.promisecheck.history.History.Kind;
 import org.tamberlane.promisecheck.history.History.Notice;
+import org.tamberlane.promisecheck.history.History.PriceEdit;
 import org.tamberlane.promisecheck.history.History.Request;
 import org.tamberlane.promisecheck.history.History.Spend;
 import org.tamberlane.promisecheck.history.History.WinLine;
@@ -53,6 +56,15 @@ abstract class DoctoredHistory {
         bid("stranded", "roomy", 91 * SECOND);
         history.notices().add(new Notice("stranded", Kind.WIN, COST, true, "north", 92 * SECOND, 95 * SECOND, 503));
         line("stranded", "roomy", COST);
+        history.campaigns().put("price", new Campaign("price", COST, 1_000_000, true, false));
+        history.priceEdits()
+                .add(new PriceEdit("price", "a fault", COST / 2, List.of(attempt("a", 10_000, 15_000, 200))));
+        bidOf(new Bid("cheaper", "price", COST / 2, 5 * SECOND), 20 * SECOND);
+        history.floodWins().add(new FloodWin("f1", COST, 29 * SECOND, 32 * SECOND, 503));
+        history.campaigns().put("amid-flood", new Campaign("amid-flood", COST, 1_000_000, true, false));
+        history.cuts().add(new Cut("amid-flood", "a flood", 0, false, List.of(attempt("a", 30_000, 30_100, 200))));
+        bid("a1", "amid-flood", 31 * SECOND);
+        line("f1", History.FLOODED, COST);
         bid("spooled", "roomy", 0);
         notice("spooled", Kind.WIN, 0, 503);
         line("spooled", "roomy", COST);
@@ -84,7 +96,8 @@ abstract class DoctoredHistory {
 
     List<Verdict> verdicts() {
         history.finalSpend().clear();
-        for (String campaign : history.campaigns().keySet()) {
+        for (String campaign : Stream.concat(history.campaigns().keySet().stream(), Stream.of(History.FLOODED))
+                .toList()) {
             List<WinLine> lines = log.stream()
                     .filter(line -> line.campaign().equals(campaign))
                     .toList();
@@ -101,6 +114,12 @@ abstract class DoctoredHistory {
 
     void bid(String id, String campaign, long time) {
         answered(id, campaign, time, time, time + 1000);
+    }
+
+    void bidOf(Bid bid, long time) {
+        history.requests()
+                .add(new Request(
+                        bid.id(), bid.campaign(), "east", false, TMAX, time, time, time, time + 1000, 200, bid));
     }
 
     void answered(String id, String campaign, long sent, long lastSilent, long read) {

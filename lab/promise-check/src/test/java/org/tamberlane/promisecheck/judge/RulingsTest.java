@@ -147,7 +147,7 @@ class RulingsTest extends DoctoredHistory {
     }
 
     private void recut(boolean bulk, Attempt... attempts) {
-        history.cuts().clear();
+        history.cuts().removeIf(cut -> cut.campaign().equals("cut"));
         history.cuts().add(new Cut("cut", "a fault", 0, bulk, List.of(attempts)));
     }
 }
