@@ -43,7 +43,7 @@ def save_counts(capture: Path, port: int, out: Path) -> None:
 
 
 def answers(capture: Path, port: int) -> Iterator[tuple[int, int, bool]]:
-    """For each bid request, the second of its first packet, the steps of time until its answer's, and whether that bid."""
+    """For each bid request: its second, the steps of time until its answer, and whether that had a bid."""
     # By the client's address and port, and the sequence number that ends the request. It is None once answered, since
     # either packet may be sent again.
     asked: dict[tuple[bytes, int, int], float | None] = {}
