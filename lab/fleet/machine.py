@@ -1,5 +1,6 @@
 """The machine that a step runs on: its folders, and the processes that it has started."""
 
+import http.client
 import os
 import signal
 import subprocess
@@ -72,7 +73,7 @@ def get_when_ready(url: str, patience_seconds: float = 400) -> bytes:
         try:
             with urllib.request.urlopen(url, timeout=30) as answer:
                 return bytes(answer.read())
-        except OSError as failure:
+        except (OSError, http.client.HTTPException) as failure:
             if time.monotonic() > deadline:
                 raise SystemExit(f"{url}: {failure}") from failure
             time.sleep(0.5)

@@ -75,8 +75,9 @@ def up(machine: Machine) -> None:
         machine.start_tamberlane(node.name, node.role, *options)
     if machine.host == plan.auditor:
         load_campaigns(machine)
+        (machine.served / "loaded").touch()
     for node in machine.nodes("bidder"):
-        get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/spend.jsonl")
+        get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/loaded")
         ports = ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
         machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
     for node in machine.nodes():
