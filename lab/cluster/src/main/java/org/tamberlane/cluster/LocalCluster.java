@@ -132,8 +132,9 @@ public final class LocalCluster implements AutoCloseable {
         stopAll(List.of(file().node(name)));
     }
 
+    /** Returns once the node can answer nothing more. */
     public void pause(String name) {
-        Processes.signal(running(name), "STOP");
+        Processes.freeze(running(name));
     }
 
     public void resume(String name) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.tamberlane.command.UserError;
 
 /** Starts, finds and signals {@code tamberlane} processes that outlive this one. */
@@ -23,6 +25,8 @@ final class Processes {
 
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration FREEZE_POLL_INTERVAL = Duration.ofMillis(1);
+    private static final Duration FREEZE_LIMIT = Duration.ofSeconds(10);
 
     private Processes() {}
 
@@ -75,6 +79,30 @@ final class Processes {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The signal is only queued when {@code kill} ends, and on a busy machine the process runs on for some milliseconds. */
+    static void freeze(ProcessHandle process) {
+        signal(process, "STOP");
+        File threads = new File("/proc/" + process.pid() + "/task");
+        long deadlineNanos = System.nanoTime() + FREEZE_LIMIT.toNanos();
+        while (Stream.ofNullable(threads.listFiles()).flatMap(Arrays::stream).anyMatch(Processes::mayRun)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new UserError("process " + process.pid() + " did not stop");
+            }
+            LockSupport.parkNanos(FREEZE_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** A thread that is waiting for the disk stops before it runs again. */
+    private static boolean mayRun(File thread) {
+        try {
+            String stat = Files.readString(thread.toPath().resolve("stat"));
+            char state = stat.charAt(stat.lastIndexOf(')') + 2);
+            return state == 'R' || state == 'S';
+        } catch (IOException ended) {
+            return false;
         }
     }
 
