@@ -1,7 +1,7 @@
 # Going up to full size
 
 Separate virtual machines in four sites 70–150 ms apart, production commands, 40,000 campaigns, the real window. The final
-figures are in docs/benchmarks.md. This is what each step broke. No audit that we read found a wrong answer; we read
+figures are in [figures-up-to-346d2d1.md](figures-up-to-346d2d1.md). This is what each step broke. No audit that we read found a wrong answer; we read
 only the end of the first step's, and cut the second's short. All that broke was liveness, and the simulator had shown none of it, since work there takes no time.
 
 | Step | Result |
