@@ -201,7 +201,9 @@ final class Connection implements ClientSocket.Listener, Responder {
 
     @Override
     public boolean postponeUntilItsTurn(boolean mustWait) {
-        postponed = awaitsTurn = !worker.turns.take(this, mustWait);
+        // A request that waits keeps its bytes. With no room for them it would be refused unread, and a win would be
+        // lost.
+        postponed = awaitsTurn = !worker.budget.isHalfUsed() && !worker.turns.take(this, mustWait);
         return postponed;
     }
 

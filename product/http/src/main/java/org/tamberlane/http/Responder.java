@@ -40,7 +40,7 @@ public interface Responder {
 
     /**
      * For a request without a deadline. If the event loop has done enough of those for now, or it must wait anyway, has it
-     * handled again a little later, and returns true.
+     * handled again a little later, and returns true. It never waits when there is little room to keep its bytes.
      */
     boolean postponeUntilItsTurn(boolean mustWait);
 }

@@ -54,7 +54,7 @@ final class Worker {
     final RequestHandler handler;
 
     private final ListenerSettings settings;
-    private final BufferBudget budget;
+    final BufferBudget budget;
     private final @Nullable DeadlineRing ring;
     private final TlsSocket.Buffers tlsBuffers = new TlsSocket.Buffers();
     private final Gunzip gunzip = new Gunzip();

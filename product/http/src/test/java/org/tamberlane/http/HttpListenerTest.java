@@ -157,6 +157,23 @@ class HttpListenerTest {
     }
 
     @Test
+    void requestsThatMustWaitAreHandledAndNotRefusedWhenThereIsNoRoomToKeepThem() throws Exception {
+        patientMustWait = true;
+        String large = post("/patient", "", "x".repeat(1 << 20));
+        RawClient other = connect();
+        List<RawClient> waiting = new ArrayList<>();
+        for (int i = 0; i < 80; i++) {
+            waiting.add(connect().send(large));
+            assertThat(other.send(post("/gone", "", "")).read().status()).isEqualTo(410);
+        }
+
+        patientMustWait = false;
+        for (RawClient client : waiting) {
+            assertThat(client.read().status()).isEqualTo(410);
+        }
+    }
+
+    @Test
     void everyRequestInALongAcceptQueueKeepsItsAge() throws Exception {
         assumeFalse(https, "no request is sent before the handshake");
         listener.acceptLoop.execute(() -> {

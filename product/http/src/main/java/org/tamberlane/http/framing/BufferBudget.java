@@ -2,10 +2,15 @@ package org.tamberlane.http.framing;
 
 /** Bounds the memory that the unfinished requests of one thread's connections hold between them. */
 public final class BufferBudget {
+    private final long allBytes;
     private long freeBytes;
 
     public BufferBudget(long bytes) {
-        freeBytes = bytes;
+        allBytes = freeBytes = bytes;
+    }
+
+    public boolean isHalfUsed() {
+        return freeBytes < allBytes / 2;
     }
 
     byte[] allocate(int bytes) throws RefusedException {
