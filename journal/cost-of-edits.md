@@ -71,7 +71,18 @@ ZGC buys most of the tail for 2 to 12% more CPU and up to 200 MB a bidder. We fi
 | 8 MB, no survivor space, 1% of the old regions a pause, 320 MB touched beforehand | 1.4–2.0 | 9.6 | 20, 11, 17 | 491 |
 | 8 to 32 MB, the same otherwise, and nothing touched | 1.7–2.3 | 8.3 | 6, 8, 17 | 428 |
 
-The last is the default. Most of its pauses in an edit are 2 to 4 ms, against 4 to 10, and it takes no more memory. The evidence on the tail is thin: these are single runs, and the generator's one core set a floor of 4 to 5 ms.
+We made the last the default (`9b7872b`) on those single runs, since most of its pauses in an edit were 2 to 4 ms, against 4 to 10. That was a mistake, and it is undone.
+On four 8-vCPU machines, each running `bench --scenario latency --capacity 30000 --bidder-threads 1` both ways in a rotating order:
+
+| Young generation | The bidders' cores | Answers late, % | Worst second's p99, ms |
+|---|---|---|---|
+| 8 to 32 MB, no survivor space | 1.95, 1.63, 1.89, 1.76 | 17.6, 3.3, 10.3, 8.9 | 178, 144, 156, 151 |
+| 16 to 64 MB | 1.79, 1.44, 1.76, 1.55 | 11.7, 0.7, 11.5, 4.5 | 202, 104, 176, 136 |
+| The same, on `346d2d1` | 1.98, 1.74, 2.01, 1.81 | 18.2, 15.9, 18.7, 12.9 | 171, 180, 196, 181 |
+
+The smaller one took a tenth more CPU on every machine, and bought no tail. With 400,000 campaigns it took 1.47 and 1.36 cores against 1.20 and 1.32.
+Those machines run thirteen nodes that all apply the edit at once, so their tails are far worse than a lone bidder's.
+
 **No second over 5 ms is not reached.** ZGC with a soft limit and a touched heap came closest, and is the choice for whoever values the tail above the CPU.
 
 Untried: keeping a campaign's prepared creatives when only its targeting changes, which is half of an edit's garbage, and a lower priority for the indexer and the compiler.
