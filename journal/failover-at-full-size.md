@@ -37,7 +37,7 @@ In the second run the healed region passed over a funded campaign for 0.31 s, tw
 
 ## 1,000 bidders do not settle
 
-594 bidders started over about half a minute, and no request lacked a permit while we measured. 1,000 were started within seconds, on the same eight brokers, with no load. Two minutes later the brokers held
+594 bidders started over about half a minute, and no request lacked a permit while we measured. 600 that started within seconds took about two minutes to settle, with the brokers at 9 cores in place of 2.5. 1,000 were started within seconds, on the same eight brokers, with no load. Two minutes later the brokers held
 1,046 leases for them, their threads were about half to fully busy, and most machines in one region had bidders without a fresh permit. We stopped there.
 `bench-fleet` had failed in the same way at 600 and 1,000 on one machine, where we had suspected the harness. So it is the product, and probably the loop in
 [large-fleet.md](large-fleet.md): a slow broker loses a bidder, whose new lease costs 40,000 reports and slows the next. The next step is a lease that opens without a report for every campaign, or more brokers.
