@@ -7,14 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import org.tamberlane.escrow.wire.Format;
 
 /** A built checkout of an earlier release. */
 record Release(Path home) {
     /** The last release, from which a fleet must roll to this build. */
-    static final String COMMIT = "346d2d1";
+    static final String COMMIT = "8187283";
 
-    static final int FORMAT = Format.RECORDS;
+    static final int FORMAT = 4;
 
     /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */
     static Release last() throws IOException, InterruptedException {

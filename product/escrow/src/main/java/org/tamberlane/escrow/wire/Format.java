@@ -67,8 +67,10 @@ public final class Format {
     /** Between broker and ledger, and in the log, notices and reports are written as differences from the one before. */
     public static final int PACKED_MESSAGES = 4;
 
+    // Format 5 has one for each of its own.
+
     /** The newest that this build knows. */
-    public static final int NEWEST = 4;
+    public static final int NEWEST = 5;
 
     private Format() {}
 
