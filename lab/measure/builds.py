@@ -1,0 +1,83 @@
+"""Runs a small cluster of each build: one ledger node, one broker and a bidder with one request thread."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from urllib.parse import urlsplit
+
+HOME = Path(__file__).resolve().parents[2]
+BUILD_HELP = "a built checkout or an unpacked release, which JVM options may follow: '. -XX:UseAVX=2'"
+INDEXING_SECONDS = 120
+
+
+class Build:
+    """A copy of a build, so that its checkout can be edited and built again meanwhile."""
+
+    def __init__(self, name: str, folder: Path) -> None:
+        self.name = name
+        self.folder = folder
+        self.cluster = folder / "cluster"
+        self.pids: dict[str, int] = {}
+        self.paths: dict[str, str] = {}
+        self.port = 0
+        source, _, self.java_options = name.partition(" ")
+        home = Path(source).resolve()
+        subprocess.run([home / "bin/tamberlane", "--version"], stdout=subprocess.DEVNULL, check=True)
+        shutil.copytree(home / "bin", folder / "bin")
+        shutil.copytree(home / ("cli/target/lib" if (home / "pom.xml").exists() else "lib"), folder / "lib")
+
+    def start(self, campaigns: Path, https: bool) -> None:
+        shape = "--regions 1 --ledgers 1 --bidder-threads 1 --win-window 10s --states-gdpr"
+        self.run("cluster", "up", *shape.split(), *(["--https"] if https else []))
+        self.run("campaigns", "import", str(campaigns))
+        nodes = {node["role"]: node for node in json.loads((self.cluster / "cluster.json").read_text())["nodes"]}
+        self.pids = {role: node["pid"] for role, node in nodes.items()}
+        for exchange, text in nodes["bidder"]["bid_urls"].items():
+            url = urlsplit(text)
+            self.paths[exchange], self.port = f"{url.path}?{url.query}", url.port or 0
+        wanted, end = campaigns.read_bytes().count(b"\n"), time.monotonic() + INDEXING_SECONDS
+        while metric(nodes["bidder"]["url"], "tamberlane_bidder_campaigns") < wanted:
+            if time.monotonic() > end:
+                raise SystemExit(f"{self.name}: the bidder did not get all campaigns")
+            time.sleep(0.3)
+
+    def stop(self) -> None:
+        if self.cluster.exists():
+            self.run("cluster", "down")
+
+    def run(self, *arguments: str) -> None:
+        done = subprocess.run(
+            [str(self.folder / "bin/tamberlane"), *arguments, "--dir", str(self.cluster)],
+            env={**os.environ, "TAMBERLANE_JAVA_OPTS": self.java_options},
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        if done.returncode:
+            raise SystemExit(f"{self.name}: {' '.join(arguments)} failed: {done.stderr}")
+
+
+def metric(url: str, name: str) -> float:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url}/metrics") as page:
+        lines: list[str] = page.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+
+
+@contextmanager
+def running(names: list[str], folder: Path, campaigns: Path, https: bool) -> Iterator[list[Build]]:
+    builds = [Build(name, folder / f"build-{index}") for index, name in enumerate(names)]
+    try:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(partial(Build.start, campaigns=campaigns, https=https), builds))
+        yield builds
+    finally:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(Build.stop, builds))
