@@ -99,7 +99,12 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.exchange }} gets bids and reports no wins, so no budget limits what it may bill."
+          summary: "{{ $labels.exchange }} gets bids and reports no wins, so it may bill for wins that no campaign pays."
+      - alert: ExchangeGetsFewBids
+        expr: sum by (exchange) (increase(tamberlane_bidder_no_bids_total{reason="no_notices"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.exchange }} gets 1% of its bids in a region, because its win notices have stopped."
       - alert: ExchangeSendsNoPrices
         expr: >
           sum by (exchange) (increase(tamberlane_bidder_wins_total{price="missing"}[10m]))

@@ -46,6 +46,7 @@ tests:
       - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="quiet", timing="in_window", price="stated"}', values: 0x30}
       - {series: 'tamberlane_bidder_bids_total{instance="b", exchange="silent"}', values: 0+900x30}
       - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="silent", timing="in_window", price="stated"}', values: 7x30}
+      - {series: 'tamberlane_bidder_no_bids_total{instance="b", exchange="silent", reason="no_notices"}', values: 0x12 0+800x18}
       - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="slow", timing="late", price="stated"}', values: 0x6 0+50x24}
       - {series: 'tamberlane_bidder_wins_total{instance="b", exchange="vague", timing="in_window", price="missing"}', values: 0+50x30}
     promql_expr_test:
@@ -53,5 +54,6 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="ExchangeSendsNoWins", exchange="silent"}', value: 1}
+          - {labels: '{alertname="ExchangeGetsFewBids", exchange="silent"}', value: 1}
           - {labels: '{alertname="ExchangeBillsLate", exchange="slow"}', value: 1}
           - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}

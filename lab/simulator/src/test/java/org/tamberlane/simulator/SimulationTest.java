@@ -53,7 +53,8 @@ class SimulationTest {
         "WINDOWS, 40, EXPIRED_LEASES",
         "OVERLOAD, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",
-        "MANY_DAYS, 3, WINS"
+        "MANY_DAYS, 3, WINS",
+        "SILENT_EXCHANGE, 4, FAULTS"
     })
     void theyHoldInTheOtherScenarios(Scenario scenario, int seeds, Figure exercised) {
         var plan = new Simulation.Plan(scenario, List.of(), 0);

@@ -44,7 +44,8 @@ final class TestWins {
                 "c",
                 "=cmd(\"a\",1)",
                 "\r1",
-                shard.read(books -> books.state().timeline().terms().epoch()));
+                shard.read(books -> books.state().timeline().terms().epoch()),
+                Bid.NO_SOURCE);
         var notice = new Notice(Notice.Kind.WIN, bid, costNanoUsd, millis + 1);
         shard.commit(new Command.Settle("broker", new Message.Notices(index, bids, List.of(notice))));
     }

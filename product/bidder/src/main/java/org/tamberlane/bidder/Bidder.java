@@ -60,7 +60,7 @@ final class Bidder implements Service {
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
         var matches = new MatchCounts(node.fleet().shards());
-        var parts = new BidderParts(region, campaigns, uplink.wallets(), Funnel.into(matches));
+        var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), Funnel.into(matches));
         var meters = new Meters(node.metrics());
         var threads = new AtomicInteger();
         try {

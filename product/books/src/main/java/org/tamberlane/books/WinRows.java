@@ -25,7 +25,7 @@ public final class WinRows {
     /** Without it, the row is a win that was charged in time, on its bid's day, up to its bid. */
     private static final int RECORDED = 4;
 
-    private final NoticeRun notices = new NoticeRun();
+    private final NoticeRun notices = new NoticeRun(false);
     private final IdRun campaignIds = new IdRun();
     private final Int2ObjectMap<String> campaignByNumber = new Int2ObjectOpenHashMap<>();
     private long ledgerMillis;

@@ -188,7 +188,8 @@ class AbsurdPeerTest {
                 "c",
                 id,
                 id,
-                story.books.state().timeline().terms().epoch());
+                story.books.state().timeline().terms().epoch(),
+                Bid.NO_SOURCE);
     }
 
     private void fromBidder(Message message) {

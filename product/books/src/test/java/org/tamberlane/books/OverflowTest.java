@@ -75,7 +75,8 @@ class OverflowTest {
                     "c1",
                     "r1",
                     "1",
-                    bid.epoch());
+                    bid.epoch(),
+                    Bid.NO_SOURCE);
             story.notify(new Notice(Notice.Kind.WIN, large, BILLION * DOLLAR, 0));
             story.pass(3_700_000);
             story.wall("2027-01-%02dT00:00:00Z".formatted(day));

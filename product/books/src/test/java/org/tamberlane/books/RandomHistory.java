@@ -220,7 +220,8 @@ final class RandomHistory {
                         "c1",
                         "r1",
                         "1",
-                        under.terms().epoch());
+                        under.terms().epoch(),
+                        Bid.NO_SOURCE);
                 if (random.nextInt(4) > 0) {
                     long delayMillis = random.nextLong(under.terms().winWindowMillis() + 10_000);
                     outcomes.add(new Outcome(bid, ledgerMillis() + delayMillis));

@@ -280,7 +280,8 @@ final class Story {
                     "c1",
                     "r1",
                     "1",
-                    epoch);
+                    epoch,
+                    Bid.NO_SOURCE);
         }
     }
 }

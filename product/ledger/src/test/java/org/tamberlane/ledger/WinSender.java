@@ -59,7 +59,8 @@ final class WinSender implements LinkListener, AutoCloseable {
                         "c1",
                         "r".repeat(100),
                         "1",
-                        epoch))
+                        epoch,
+                        Bid.NO_SOURCE))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, COST_NANO_USD, 0))
                 .toList();
         repeat(new Message.Notices(shard, batch, wins), () -> receiptsByBatch.containsKey(batch));

@@ -136,7 +136,8 @@ final class PlayedBidder implements Wallet.Listener {
                 "300x250",
                 won ? new UUID(random.nextLong(), random.nextLong()).toString() : "",
                 "1",
-                permit.epoch());
+                permit.epoch(),
+                Bid.NO_SOURCE);
         var committer = uplink.committers().getFirst();
         if (won) {
             counts.wins.increment();

@@ -123,7 +123,8 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
                 win ? "banner-" + random.nextInt(3) : "",
                 win ? new UUID(random.nextLong(), random.nextLong()).toString() : "",
                 win ? "1" : "",
-                terms().epoch());
+                terms().epoch(),
+                Bid.NO_SOURCE);
         return win
                 ? new Notice(
                         kind,

@@ -109,7 +109,8 @@ final class ShardLoad {
                     "creative-1",
                     "8f14e45f-ceea-467f-a9d3-0123456789ab",
                     "1",
-                    books.state().timeline().terms().epoch());
+                    books.state().timeline().terms().epoch(),
+                    Bid.NO_SOURCE);
             wins.add(new Notice(Notice.Kind.WIN, bid, random.nextLong(BID_NANO_USD), WALL_MILLIS + now));
         }
         int turns = ENTRIES_PER_REPORT / BROKERS;

@@ -4,7 +4,7 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(827, FaultScript::new),
+    FAULTS(826, FaultScript::new),
     OVERLOAD(1, OverloadScript::new),
     GAPS(80, GapScript::new),
     RESTORES(38, RestoreScript::new),
@@ -13,7 +13,8 @@ public enum Scenario {
     ODD_MIDNIGHT(4, OddMidnightScript::new),
     WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
-    MANY_DAYS(2, ManyDaysScript::new);
+    MANY_DAYS(2, ManyDaysScript::new),
+    SILENT_EXCHANGE(1, SilentExchangeScript::new);
 
     private final int perThousand;
 

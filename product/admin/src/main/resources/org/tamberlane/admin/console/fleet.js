@@ -12,6 +12,7 @@ const REASONS = {
   too_costly: "Too costly to match",
   no_permit: "No permit",
   wins_behind: "Ledger behind with wins",
+  no_notices: "The exchange's notices have stopped",
   deadline: "Out of time",
   unsent: "Too late to send",
   unreadable_restriction: "Unreadable rule",

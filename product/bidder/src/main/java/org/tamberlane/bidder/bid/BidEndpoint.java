@@ -68,6 +68,7 @@ public final class BidEndpoint {
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos, wallMillis)) {
             case NO_PERMIT -> decline(Decline.NO_PERMIT, responder, meters);
             case WINS_BEHIND -> decline(Decline.WINS_BEHIND, responder, meters);
+            case NO_NOTICES -> decline(Decline.NO_NOTICES, responder, meters);
             case STOPPED -> decline(Decline.STOPPED, responder, meters);
             case PERMITTED -> {
                 return bid(responder, exchange, meters, wallMillis);

@@ -2,6 +2,7 @@ package org.tamberlane.bidder.bid;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /**
@@ -9,7 +10,8 @@ import org.tamberlane.escrow.wallet.Wallet;
  *
  * @param wallets one for each shard
  */
-public record BidderParts(String region, CampaignIndexer campaigns, List<Wallet> wallets, Funnel funnel) {
+public record BidderParts(
+        String region, CampaignIndexer campaigns, List<Wallet> wallets, SourceWatch sources, Funnel funnel) {
     public BidderParts {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         wallets = new ArrayList<>(wallets);

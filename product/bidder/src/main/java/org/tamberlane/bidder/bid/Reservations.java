@@ -9,6 +9,7 @@ import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Slice;
@@ -23,13 +24,16 @@ final class Reservations implements Buyer<Listed> {
         PERMITTED,
         NO_PERMIT,
         STOPPED,
-        WINS_BEHIND
+        WINS_BEHIND,
+        NO_NOTICES
     }
 
     /** The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. */
     record Held(
             Slice slice,
             int slot,
+            int shard,
+            Source source,
             long nanoUsd,
             boolean test,
             @Nullable Held earlier) {}
@@ -47,6 +51,7 @@ final class Reservations implements Buyer<Listed> {
     private @Nullable Held held;
     private org.tamberlane.escrow.message.@Nullable Bid latest;
     private @Nullable Exchange exchange;
+    private @Nullable Source source;
     private @Nullable NoticeUrls urls;
     private long nowNanos;
     private long wallMillis;
@@ -62,6 +67,12 @@ final class Reservations implements Buyer<Listed> {
     }
 
     Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos, long wallMillis) {
+        source = parts.sources().of(exchange.name());
+        if (source.bidShare() < 1
+                && exchange.expectsNotices()
+                && ThreadLocalRandom.current().nextDouble() >= source.bidShare()) {
+            return Standing.NO_NOTICES;
+        }
         this.exchange = exchange;
         this.urls = urls;
         this.nowNanos = nowNanos;
@@ -111,6 +122,7 @@ final class Reservations implements Buyer<Listed> {
         for (Held each = money; each != null; each = each.earlier()) {
             if (sent && !each.test()) {
                 each.slice().commit(each.nanoUsd());
+                each.source().countBid(each.shard());
             } else {
                 each.slice().cancel(each.nanoUsd());
                 funded.markFunded(each.slot());
@@ -157,7 +169,14 @@ final class Reservations implements Buyer<Listed> {
         if (permit.untilNanos() - sendByNanos < 0) {
             sendByNanos = permit.untilNanos();
         }
-        held = new Held(slice, campaign.slot(), bid.costNanoUsd(), bid.test(), held);
+        held = new Held(
+                slice,
+                campaign.slot(),
+                campaign.shard(),
+                Objects.requireNonNull(source),
+                bid.costNanoUsd(),
+                bid.test(),
+                held);
         latest = describe(bid, permit, slice);
         return true;
     }
@@ -180,7 +199,8 @@ final class Reservations implements Buyer<Listed> {
                 bid.creativeId().toString(),
                 bid.requestId().toString(),
                 bid.impId().toString(),
-                permit.epoch());
+                permit.epoch(),
+                Objects.requireNonNull(source).id());
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.notice.ThreadedSpool;
 import org.tamberlane.escrow.bidder.BidderShard;
+import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -39,6 +40,7 @@ public final class Uplink implements AutoCloseable {
     private final List<ThreadedSpool> spools = new ArrayList<>();
     private final List<Wallet> wallets;
     private final List<NoticeCommitter> committers;
+    private final SourceWatch sources;
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean settled;
     private volatile boolean closed;
@@ -69,6 +71,7 @@ public final class Uplink implements AutoCloseable {
         }
         wallets = shards.stream().map(BidderShard::wallet).toList();
         committers = shards.stream().map(BidderShard::committer).toList();
+        sources = new SourceWatch(self.region(), wallets, this::send, random, System.nanoTime());
         for (BrokerConfig broker : brokers) {
             dialersByBroker.put(
                     broker.name(), links.dial(fleet.route(self, broker.linkAddress()), new FromBroker(broker.name())));
@@ -90,6 +93,10 @@ public final class Uplink implements AutoCloseable {
 
     public List<NoticeCommitter> committers() {
         return committers;
+    }
+
+    public SourceWatch sources() {
+        return sources;
     }
 
     public long spoolBytes() {
@@ -161,6 +168,7 @@ public final class Uplink implements AutoCloseable {
         }
         try {
             shards.forEach(shard -> shard.tick(System.nanoTime()));
+            sources.tick(System.nanoTime());
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);
             settled = isSettled();

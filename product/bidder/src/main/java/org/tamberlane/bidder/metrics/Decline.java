@@ -10,6 +10,8 @@ public enum Decline {
     STOPPED,
     /** The ledger can't keep up with the wins of more bids. */
     WINS_BEHIND,
+    /** The exchange's notices have stopped. */
+    NO_NOTICES,
     /** A bid was ready, but the deadline or the permit ran out, or the client was not reading. */
     UNSENT
 }

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
@@ -27,7 +28,7 @@ import org.tamberlane.escrow.wire.Wire;
 public final class PlayMoney {
     private static final String BROKER = "stand-in";
     private static final LedgerTerms TERMS =
-            new LedgerTerms(Format.RECORDS, 1, 300_000, 0, System.currentTimeMillis(), 0);
+            new LedgerTerms(Format.RECORDS, 1, 300_000, 0, System.currentTimeMillis(), 0, List.of());
     private static final long SHORT_BUDGET_NANO_USD = 10_000_000;
 
     private final Feed<Listing> listings = new Feed<>();
@@ -55,6 +56,11 @@ public final class PlayMoney {
                 listener,
                 new SplittableRandom(),
                 System.nanoTime());
+    }
+
+    /** One that nobody ticks, so that no exchange falls silent. */
+    public SourceWatch sources() {
+        return new SourceWatch("rehearsal", List.of(wallet), (_, _) -> {}, new SplittableRandom(0), System.nanoTime());
     }
 
     public Wallet wallet() {

@@ -182,7 +182,8 @@ public final class Rehearsal {
                 "http://rehearsal.invalid",
                 Map.of("0", key.getBytes(UTF_8)),
                 "0");
-        var parts = new BidderParts("rehearsal", campaigns, List.of(money.wallet()), Funnel.into(new MatchCounts(1)));
+        var parts = new BidderParts(
+                "rehearsal", campaigns, List.of(money.wallet()), money.sources(), Funnel.into(new MatchCounts(1)));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var threads = new AtomicInteger();
         return HttpListener.start(
@@ -201,7 +202,8 @@ public final class Rehearsal {
                         .withPrivacy(new PrivacyTerms(finalLosses ? 1 : 0, finalLosses)),
                 allowance.toNanos(),
                 "x-api-key",
-                List.of(key));
+                List.of(key),
+                true);
     }
 
     private byte[] post(String body) throws IOException {

@@ -24,10 +24,17 @@ public final class Exchange {
 
     private final ExchangeSettings auction;
     private final long allowanceNanos;
+    private final boolean expectsNotices;
     private final String keyHeader;
     private final List<byte[]> keys;
 
-    public Exchange(ExchangeSettings auction, long allowanceNanos, String keyHeader, List<String> keys) {
+    public Exchange(
+            ExchangeSettings auction,
+            long allowanceNanos,
+            String keyHeader,
+            List<String> keys,
+            boolean expectsNotices) {
+        this.expectsNotices = expectsNotices;
         this.auction = auction;
         this.allowanceNanos = allowanceNanos;
         this.keyHeader = keyHeader.toLowerCase(Locale.ROOT);
@@ -56,7 +63,8 @@ public final class Exchange {
                     auction,
                     config.networkAllowance().toNanos(),
                     config.keyHeader(),
-                    config.keys().stream().map(key -> key.text()).toList());
+                    config.keys().stream().map(key -> key.text()).toList(),
+                    config.expectsNotices());
         } catch (IllegalArgumentException e) {
             throw new UserError("exchange " + config.name() + ": " + e.getMessage(), e);
         }
@@ -64,6 +72,10 @@ public final class Exchange {
 
     public String name() {
         return auction.name();
+    }
+
+    public boolean expectsNotices() {
+        return expectsNotices;
     }
 
     public ExchangeSettings auction() {

@@ -2,9 +2,14 @@ package org.tamberlane.bidder.settings;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import java.util.HashMap;
 import java.util.Map;
+import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.token.Tokens;
+import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.RegionConfig;
 import org.tamberlane.node.config.SigningKey;
 
 /** The settings that a running bidder takes up again whenever the fleet file or a secret changes. */
@@ -15,6 +20,7 @@ public record Settings(
         String signingKeyId) {
 
     public static Settings of(FleetConfig fleet, String region) {
+        requireDistinctSources(fleet);
         return new Settings(
                 fleet.exchanges().stream()
                         .map(each -> Exchange.of(each, fleet.tcfVendorId()))
@@ -23,6 +29,20 @@ public record Settings(
                 fleet.signing().keys().stream()
                         .collect(toUnmodifiableMap(key -> String.valueOf(key.id()), SigningKey::material)),
                 String.valueOf(fleet.signing().signWith()));
+    }
+
+    private static void requireDistinctSources(FleetConfig fleet) {
+        Map<Integer, String> seen = new HashMap<>();
+        for (RegionConfig region : fleet.regions()) {
+            for (ExchangeConfig exchange : fleet.exchanges()) {
+                String name = exchange.name() + " in " + region.name();
+                String other = seen.put(Source.idOf(region.name(), exchange.name()), name);
+                if (other != null) {
+                    throw new UserError(
+                            "the bids of " + name + " can't be told from those of " + other + "; rename one");
+                }
+            }
+        }
     }
 
     /** Each thread needs its own. */

@@ -129,6 +129,7 @@ class ReleasedFormatsTest {
                 "c",
                 "request-ü",
                 "1",
-                4_039_199_914_895L);
+                4_039_199_914_895L,
+                Bid.NO_SOURCE);
     }
 }

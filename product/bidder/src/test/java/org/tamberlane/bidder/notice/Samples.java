@@ -23,14 +23,15 @@ final class Samples {
         return new Settings(
                 Map.of(
                         "plain",
-                        new Exchange(ExchangeSettings.standard("plain", true), 0, "key", List.of()),
+                        new Exchange(ExchangeSettings.standard("plain", true), 0, "key", List.of(), true),
                         "encrypted",
                         new Exchange(
                                 new ExchangeSettings(
                                         "encrypted", null, null, 80, true, encrypted, PrivacyTerms.DEFAULT),
                                 0,
                                 "key",
-                                List.of())),
+                                List.of(),
+                                true)),
                 "https://notices.example/prefix",
                 signingSecrets,
                 signWith);

@@ -56,7 +56,8 @@ class RouterTest {
     private Settings settings = settings("old+key", "new-key");
     private final Router router = new Router(
             () -> settings,
-            new BidEndpoint(new BidderParts("east", campaigns, List.of(money.wallet()), (_, _, _) -> {}), 0),
+            new BidEndpoint(
+                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), (_, _, _) -> {}), 0),
             List.of(),
             new Meters(new PrometheusRegistry()));
 
@@ -272,7 +273,8 @@ class RouterTest {
     }
 
     private static Settings settings(String... keys) {
-        var exchange = new Exchange(ExchangeSettings.standard("x", false), 10 * MILLIS, "X-Api-Key", List.of(keys));
+        var exchange =
+                new Exchange(ExchangeSettings.standard("x", false), 10 * MILLIS, "X-Api-Key", List.of(keys), true);
         return new Settings(Map.of("x", exchange), "http://notices.example", Map.of("1", new byte[] {1}), "1");
     }
 

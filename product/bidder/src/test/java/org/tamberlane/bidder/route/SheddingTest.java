@@ -52,6 +52,6 @@ class SheddingTest {
     }
 
     private static Exchange exchange(String name) {
-        return new Exchange(ExchangeSettings.standard(name, false), 10 * MILLIS, "X-Api-Key", List.of());
+        return new Exchange(ExchangeSettings.standard(name, false), 10 * MILLIS, "X-Api-Key", List.of(), true);
     }
 }

@@ -5,6 +5,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BooksSettings;
+import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
@@ -98,6 +99,9 @@ public sealed interface Command {
                             .toList());
         }
     }
+
+    /** Counts a bidder's bids, to find the exchanges whose notices have stopped. */
+    record CountBids(Message.BidsSent sent) implements Command {}
 
     /** Replaces time zones' rules with newer ones. A day that has begun keeps its end. */
     record LearnZones(List<Zone> zones) implements Command {}

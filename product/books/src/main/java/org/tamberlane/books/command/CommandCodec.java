@@ -37,7 +37,8 @@ public final class CommandCodec {
         KEEP,
         SET_STANDING,
         MARK_PLAN,
-        RECALL
+        RECALL,
+        COUNT_BIDS
     }
 
     private static final Type[] TYPES = Type.values();
@@ -94,6 +95,7 @@ public final class CommandCodec {
                 Wire.write(out.choice(Type.SETTLE).text(settle.peer()), settle.notices(), out.format())
                         .records(settle.findings(), Finding::write);
             case Command.Keep keep -> Wire.write(out.choice(Type.KEEP), keep.claims());
+            case Command.CountBids count -> Wire.write(out.choice(Type.COUNT_BIDS), count.sent());
             case Command.Edit edit ->
                 out.choice(Type.EDIT)
                         .text(edit.actor())
@@ -147,6 +149,7 @@ public final class CommandCodec {
                 new Command.Settle(
                         in.text(), readMessage(in, Notices.class), in.more() ? in.records(Finding::read) : List.of());
             case KEEP -> new Command.Keep(readMessage(in, Claims.class));
+            case COUNT_BIDS -> new Command.CountBids(readMessage(in, Message.BidsSent.class));
             case EDIT ->
                 new Command.Edit(
                         in.text(), in.records(CommandCodec::readCampaign), in.records(Zone::read), readKey(in));

@@ -1,6 +1,7 @@
 package org.tamberlane.books.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.Message.BidsSent;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
@@ -27,6 +29,8 @@ final class Backlog {
     private final List<Command.OpenLease> opens = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedMap<Long, Claims> claimsByTaker = new LinkedHashMap<>();
+    private final List<Command.CountBids> counts = new ArrayList<>();
+    private final LongLinkedOpenHashSet latestCountIds = new LongLinkedOpenHashSet();
     final NoticeBacklog notices;
 
     Backlog(ShardState state) {
@@ -55,6 +59,16 @@ final class Backlog {
         }
     }
 
+    /** These wait for an entry that something else calls for. */
+    void add(BidsSent sent) {
+        if (counts.size() < MOST_TAKERS && latestCountIds.add(sent.id())) {
+            counts.add(new Command.CountBids(sent));
+            if (latestCountIds.size() > MOST_TAKERS) {
+                latestCountIds.removeFirstLong();
+            }
+        }
+    }
+
     boolean isEmpty() {
         return opens.isEmpty() && claimsByTaker.isEmpty() && renewalByLease.isEmpty() && notices.isEmpty();
     }
@@ -67,6 +81,8 @@ final class Backlog {
     void drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<Command.Renew> addGrants) {
         entry.addAll(opens);
         opens.clear();
+        entry.addAll(counts);
+        counts.clear();
         for (int taken = 0; taken < CLAIMS_PER_ENTRY && !claimsByTaker.isEmpty(); ) {
             Claims claims = claimsByTaker.pollFirstEntry().getValue();
             entry.add(new Command.Keep(claims));

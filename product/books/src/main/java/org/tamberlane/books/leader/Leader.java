@@ -82,6 +82,7 @@ public final class Leader {
             case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
             case Notices notices -> backlog.notices.add(new Command.Settle(peer, notices));
             case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
+            case Message.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }

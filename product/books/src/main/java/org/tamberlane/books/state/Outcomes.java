@@ -186,6 +186,7 @@ final class Outcomes {
         LedgerAccount account = charges.accountHolding(notice);
         if (account != null && !won.contains(notice.bid()) && lost.add(notice.bid())) {
             charges.resolve(account, notice.bid(), 0);
+            timeline.sources.lost(notice.bid().source(), notice.bid().stampMillis());
         }
     }
 
@@ -194,6 +195,7 @@ final class Outcomes {
             Notice notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, Consumer<WinRow> winLog) {
         Bid bid = notice.bid();
         Day day = ofBid == null ? book.today() : ofBid;
+        timeline.sources.won(bid.source());
         book.beforeChange();
         RecordedWin win = ofBid != null && surelyNew
                 ? charges.charge(notice, charges.isInTime(notice) && lost.contains(bid), book, day)

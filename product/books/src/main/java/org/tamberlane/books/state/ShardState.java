@@ -119,6 +119,10 @@ public final class ShardState {
                 claimants.hear(keep.claims());
                 yield Result.DONE;
             }
+            case Command.CountBids count -> {
+                timeline.sources.count(count.sent());
+                yield Result.DONE;
+            }
             case Command.LearnZones learn -> {
                 campaigns.zones.learn(learn.zones());
                 yield Result.DONE;
@@ -244,6 +248,11 @@ public final class ShardState {
         return claimants.isNews(claims);
     }
 
+    /** Whether logging these could change anything. */
+    public boolean isNews(Message.BidsSent sent) {
+        return timeline.format() >= Format.SOURCES && timeline.sources.isNews(sent);
+    }
+
     /** Whether logging this notice now would only get it the receipt {@code SAVED}. No later entry can make it matter. */
     public boolean isMereRepeat(Notice notice) {
         return outcomes.isMereRepeat(notice) && epochs.shareCampaignOf(notice.bid());
@@ -287,6 +296,9 @@ public final class ShardState {
         closings.forEach(claimants::noteClosing);
         periods.closeDue(!closings.isEmpty(), Timeline.periodOf(timeline.ledgerMillis()) != period);
         outcomes.forgetOld();
+        if (Timeline.periodOf(timeline.ledgerMillis()) != period) {
+            timeline.sources.review();
+        }
     }
 
     private Result settle(Command.Settle settle, Consumer<WinRow> winLog) {

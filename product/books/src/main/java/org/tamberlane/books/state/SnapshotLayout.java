@@ -36,6 +36,7 @@ public final class SnapshotLayout {
         pages.add(state.outcomes.recent);
         header.record(state.history, (out, part) -> part.write(out));
         state.recentEdits.write(header);
+        state.timeline.sources.write(header);
         return new Snapshot(header.toBytes(), pages);
     }
 
@@ -75,6 +76,9 @@ public final class SnapshotLayout {
         }
         if (header.more()) {
             state.recentEdits.read(header);
+        }
+        if (header.more()) {
+            state.timeline.sources.read(header);
         }
         return state;
     }

@@ -11,6 +11,7 @@ import org.tamberlane.escrow.Terms;
  * @param quantityMillionths the impression's quantity multiplier, usually 1,000,000
  * @param timeMillis the bidder's wall time, for the win log only
  * @param epoch the tag of the books in which its campaign number and lease mean something
+ * @param source stands for the exchange and the bidder's region, or is {@link #NO_SOURCE}
  */
 public record Bid(
         int shard,
@@ -28,10 +29,14 @@ public record Bid(
         String creative,
         String requestId,
         String impId,
-        long epoch) {
+        long epoch,
+        int source) {
 
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
+
+    /** The source of a bid from before bids named one. */
+    public static final int NO_SOURCE = 0;
 
     /** A bid in the {@link #UNTAGGED} epoch. */
     public Bid(
@@ -66,7 +71,8 @@ public record Bid(
                 creative,
                 requestId,
                 impId,
-                UNTAGGED);
+                UNTAGGED,
+                NO_SOURCE);
     }
 
     /** The bid's id, unique in the cluster. */
@@ -110,6 +116,7 @@ public record Bid(
                 "",
                 "",
                 "",
-                epoch);
+                epoch,
+                source);
     }
 }

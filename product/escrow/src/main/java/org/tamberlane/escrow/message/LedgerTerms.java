@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.message;
 
+import java.util.List;
 import org.tamberlane.escrow.wire.Format;
 
 /**
@@ -11,11 +12,18 @@ import org.tamberlane.escrow.wire.Format;
  * @param openFromMillis the periods of all older stamps have closed
  * @param epoch the tag of these books, for each bid to carry
  * @param closingBeforeMillis the periods of older stamps are due to close while claims made now stand
+ * @param withoutWins the sources that have long had no new win here, and how many of their bids since are unaccounted for
  */
 public record LedgerTerms(
-        int format, int shards, long winWindowMillis, long openFromMillis, long epoch, long closingBeforeMillis) {
+        int format,
+        int shards,
+        long winWindowMillis,
+        long openFromMillis,
+        long epoch,
+        long closingBeforeMillis,
+        List<BidCount> withoutWins) {
     /** Before the first reply. */
-    public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0);
+    public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0, List.of());
 
     /** A node must stop if it is too old for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
     public void requireFit(int shardsInFleetFile) {

@@ -180,6 +180,15 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * Up, to the ledger, sent once: how many bids a bidder has sent since it last said so. Losing one only delays the
+     * finding that an exchange's notices have stopped.
+     *
+     * @param id a random number, which tells a repeat
+     * @param fromStampMillis none of those bids has an older stamp
+     */
+    record BidsSent(int shard, long id, long fromStampMillis, List<BidCount> counts) implements Message {}
+
     /** Broker to every replica, repeated: asks whether its bidders may go on. */
     record PermitQuery(int shard, long id, FeedPosition applied) implements Message {}
 

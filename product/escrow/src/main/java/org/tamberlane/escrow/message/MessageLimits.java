@@ -19,6 +19,7 @@ public final class MessageLimits {
     private static final int MOST_TEXT_BYTES_OF_A_WIN = 4_000;
     private static final int MOST_TEXT_BYTES_OF_A_LOSS = 100;
     private static final int MOST_OTHER_BYTES_OF_A_NOTICE = 160;
+    private static final int MOST_SOURCES = 1_000;
     private static final int MOST_REPORTS = 30_000;
     private static final int MOST_CAMPAIGNS = 1 << 22;
 
@@ -46,6 +47,10 @@ public final class MessageLimits {
             case Open open ->
                 open.holder().length() <= LONGEST_NAME && open.region().length() <= LONGEST_NAME;
             case Renewal renewal -> renewal.reports().size() <= MOST_REPORTS;
+            case Message.BidsSent sent ->
+                sent.counts().size() <= MOST_SOURCES
+                        && sent.counts().stream()
+                                .allMatch(count -> count.bids() >= 0 && count.bids() <= Integer.MAX_VALUE);
             case Claims claims ->
                 claims.largest().size() <= Claims.MOST_LISTED
                         && claims.bids().size() <= Claims.MOST_LISTED

@@ -69,6 +69,9 @@ public final class Format {
 
     // Format 5 has one for each of its own.
 
+    /** A notice names its bid's exchange and region, and the books count the bids of each that bring no win. */
+    public static final int SOURCES = 5;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 5;
 

@@ -32,7 +32,8 @@ public final class NoticeRun {
     private static final int FORWARDED = 14;
     private static final int SHARD = 15;
     private static final int EPOCH = 16;
-    private static final int NUMBERS = 17;
+    private static final int SOURCE = 17;
+    private static final int NUMBERS = 18;
 
     private static final Notice.Kind[] KINDS = Notice.Kind.values();
 
@@ -40,6 +41,12 @@ public final class NoticeRun {
     private final IdRun requestIds = new IdRun();
     private final long[] last = new long[NUMBERS];
     private final long[] steps = new long[NUMBERS];
+    private final boolean withSources;
+
+    /** It writes each bid's source only if asked to, since a reader older than {@link Format#SOURCES} would refuse it. */
+    public NoticeRun(boolean withSources) {
+        this.withSources = withSources;
+    }
 
     public void write(WireWriter out, Notice notice) {
         Bid bid = notice.bid();
@@ -63,7 +70,8 @@ public final class NoticeRun {
                 | move(QUANTITY, bid.quantityMillionths())
                 | move(FORWARDED, custody.forwarded() ? 1 : 0)
                 | move(SHARD, bid.shard())
-                | move(EPOCH, bid.epoch());
+                | move(EPOCH, bid.epoch())
+                | move(SOURCE, withSources ? bid.source() : Bid.NO_SOURCE);
         out.number(changed);
         for (int rest = changed; rest != 0; rest &= rest - 1) {
             out.difference(steps[Integer.numberOfTrailingZeros(rest)]);
@@ -107,7 +115,8 @@ public final class NoticeRun {
                 hasTexts ? names.read(in) : "",
                 hasTexts ? requestIds.read(in) : "",
                 hasTexts ? names.read(in) : "",
-                last[EPOCH]);
+                last[EPOCH],
+                index(last[SOURCE]));
         var custody = new Custody(amount(last[TAKER]), amount(last[TAKEN_STAMP]), flag(last[FORWARDED]));
         return new Notice(kind, bid, costNanoUsd, last[NOTICE_TIME], custody);
     }

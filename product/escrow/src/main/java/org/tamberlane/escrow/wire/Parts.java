@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Definition;
@@ -95,11 +96,27 @@ public final class Parts {
                 .number(terms.winWindowMillis())
                 .number(terms.openFromMillis())
                 .number(terms.epoch())
-                .number(terms.closingBeforeMillis());
+                .number(terms.closingBeforeMillis())
+                .records(terms.withoutWins(), Parts::writeCount);
     }
 
     public static LedgerTerms readTerms(WireReader in) {
-        return new LedgerTerms(in.index(), in.index(), in.amount(), in.amount(), in.number(), in.amount());
+        return new LedgerTerms(
+                in.index(),
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.number(),
+                in.amount(),
+                in.more() ? in.records(Parts::readCount) : List.of());
+    }
+
+    static void writeCount(WireWriter out, BidCount count) {
+        out.number(count.source()).number(count.bids());
+    }
+
+    static BidCount readCount(WireReader in) {
+        return new BidCount(in.index(), in.number());
     }
 
     public static void writeBid(WireWriter out, Bid bid) {
@@ -109,6 +126,9 @@ public final class Parts {
         out.text(bid.exchange()).text(bid.creative()).text(bid.requestId()).text(bid.impId());
         if (out.has(Format.RECORDS)) {
             out.number(bid.epoch());
+        }
+        if (out.has(Format.SOURCES)) {
+            out.number(bid.source());
         }
     }
 
@@ -129,7 +149,8 @@ public final class Parts {
                 in.text(),
                 in.text(),
                 in.text(),
-                in.more() ? in.number() : Bid.UNTAGGED);
+                in.more() ? in.number() : Bid.UNTAGGED,
+                in.more() ? in.index() : Bid.NO_SOURCE);
     }
 
     public static void writeNotice(WireWriter out, Notice notice) {

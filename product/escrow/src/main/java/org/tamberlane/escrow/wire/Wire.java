@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.wire;
 
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.BidsSent;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Definitions;
 import org.tamberlane.escrow.message.Message.Ended;
@@ -43,7 +44,8 @@ public final class Wire {
         HOLD,
         HOLD_NOTED,
         FORWARD,
-        RETURN
+        RETURN,
+        BIDS_SENT
     }
 
     /** More than {@link MessageLimits} admits. Three bytes can stand for a notice, so a frame's size is no bound. */
@@ -80,8 +82,10 @@ public final class Wire {
     public static WireWriter write(WireWriter out, Message message, int readersFormat) {
         boolean packed =
                 readersFormat >= Format.PACKED_MESSAGES && (message instanceof Notices || message instanceof Renewal);
-        return out.number(packed ? Format.PACKED_MESSAGES : Format.RECORDS)
-                .record(message, (fields, _) -> writeFields(fields, message, packed));
+        boolean sources =
+                message instanceof BidsSent || (message instanceof Notices && readersFormat >= Format.SOURCES);
+        int format = sources ? Format.SOURCES : packed ? Format.PACKED_MESSAGES : Format.RECORDS;
+        return out.number(format).record(message, (fields, _) -> writeFields(fields, message, format));
     }
 
     public static Message read(WireReader in) {
@@ -100,7 +104,8 @@ public final class Wire {
         return read(in, true);
     }
 
-    private static WireWriter writeFields(WireWriter out, Message message, boolean packed) {
+    private static WireWriter writeFields(WireWriter out, Message message, int format) {
+        boolean packed = format >= Format.PACKED_MESSAGES;
         out.number(message.shard());
         return switch (message) {
             case Open open ->
@@ -115,7 +120,7 @@ public final class Wire {
             case Notices batch -> {
                 out.choice(Type.NOTICES).number(batch.batch());
                 yield packed
-                        ? out.list(batch.notices(), new NoticeRun()::write)
+                        ? out.list(batch.notices(), new NoticeRun(format >= Format.SOURCES)::write)
                         : out.records(batch.notices(), Parts::writeNotice);
             }
             case Receipts batch ->
@@ -123,6 +128,11 @@ public final class Wire {
                         .number(batch.batch())
                         .list(batch.receipts(), WireWriter::choice)
                         .number(batch.repeats());
+            case BidsSent sent ->
+                out.choice(Type.BIDS_SENT)
+                        .number(sent.id())
+                        .number(sent.fromStampMillis())
+                        .records(sent.counts(), Parts::writeCount);
             case Claims claims -> Parts.writeClaims(out.choice(Type.CLAIMS), claims);
             case PermitQuery query -> QuorumParts.write(out.choice(Type.PERMIT_QUERY), query);
             case PermitVote vote -> QuorumParts.write(out.choice(Type.PERMIT_VOTE), vote);
@@ -171,9 +181,12 @@ public final class Wire {
                 new Notices(
                         shard,
                         in.number(),
-                        packed ? in.list(MOST_PACKED_NOTICES, new NoticeRun()::read) : in.records(Parts::readNotice));
+                        packed
+                                ? in.list(MOST_PACKED_NOTICES, new NoticeRun(true)::read)
+                                : in.records(Parts::readNotice));
             case RECEIPTS ->
                 new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)), in.more() ? in.index() : 0);
+            case BIDS_SENT -> new BidsSent(shard, in.number(), in.amount(), in.records(Parts::readCount));
             case CLAIMS -> Parts.readClaims(in, shard);
             case PERMIT_QUERY -> QuorumParts.readQuery(in, shard);
             case PERMIT_VOTE -> QuorumParts.readVote(in, shard);

@@ -115,7 +115,7 @@ class ClaimSenderTest {
         wins.tick(nowNanos);
         sender.tick(
                 stampMillis,
-                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis),
+                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, List.of()),
                 knowsInherited,
                 nowNanos);
     }

@@ -71,7 +71,7 @@ class PackedMessagesTest {
     void aReaderOfFormatThreeGetsRecords() {
         for (Message message : drawMessages(new Random(1))) {
             assertThat(Wire.encode(message, Format.RECORDS)).startsWith(Format.RECORDS);
-            assertThat(packed(message)).startsWith(Format.PACKED_MESSAGES);
+            assertThat(Wire.encode(message, Format.PACKED_MESSAGES)).startsWith(Format.PACKED_MESSAGES);
         }
     }
 
@@ -94,7 +94,7 @@ class PackedMessagesTest {
     }
 
     private static byte[] packed(Message message) {
-        return Wire.encode(message, Format.PACKED_MESSAGES);
+        return Wire.encode(message, Format.NEWEST);
     }
 
     private static Notice usual(Random random, boolean win) {
@@ -118,7 +118,8 @@ class PackedMessagesTest {
                 "300x250",
                 request,
                 "1",
-                -77L << 40);
+                -77L << 40,
+                Bid.NO_SOURCE);
         return win
                 ? new Notice(Notice.Kind.WIN, bid, price, now, new Custody(1L << 40, 900_000_000, false))
                 : new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, now);

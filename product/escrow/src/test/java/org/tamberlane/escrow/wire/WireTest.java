@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Definition;
@@ -46,7 +47,8 @@ class WireTest {
                                 new Listing(9, 10, 11, 12, false, 13, 14, true, 15, 1),
                                 new Listing(16, 17, 18, 19, true, 20, 21, false, 22, 23)),
                         true,
-                        new LedgerTerms(3, 15, 16, 17, 18, 19)),
+                        new LedgerTerms(3, 15, 16, 17, 18, 19, List.of(new BidCount(20, -21)))),
+                new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
                 new Message.Ended(1, 2),
                 new Message.FetchDefinitions(1, 2),
                 new Message.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),

@@ -141,7 +141,8 @@ class LongHistoryTest {
                         "c",
                         "r",
                         "1",
-                        epoch))
+                        epoch,
+                        Bid.NO_SOURCE))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, 1 + day, 0))
                 .toList();
         apply(List.of(new Command.Settle("broker", new Notices(0, day, wins))));

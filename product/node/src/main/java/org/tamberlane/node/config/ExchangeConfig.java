@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An exchange, which posts to {@code /bid/NAME}.
  *
  * @param keys any one of them admits a request, in the {@code key} query parameter or in {@code keyHeader}
+ * @param expectsNotices false if it is to keep all its bids when no wins come
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
@@ -19,6 +20,7 @@ public record ExchangeConfig(
         Duration networkAllowance,
         Duration defaultTmax,
         boolean finalLosses,
+        boolean expectsNotices,
         boolean statesGdpr,
         @Nullable String seat,
         @Nullable String bidExt,

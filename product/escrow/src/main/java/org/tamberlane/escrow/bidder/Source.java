@@ -1,0 +1,52 @@
+package org.tamberlane.escrow.bidder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.tamberlane.escrow.message.Bid;
+
+/** One exchange as a source of bids in this bidder's region. Any thread may use it. */
+public final class Source {
+    /** What a silent exchange still gets, so that a win can show that its notices are back. */
+    private static final double SILENT_SHARE = 0.01;
+
+    private final int id;
+    private final LongAdder[] bidsByShard;
+    private volatile boolean silent;
+
+    Source(int id, int shards) {
+        this.id = id;
+        bidsByShard = Stream.generate(LongAdder::new).limit(shards).toArray(LongAdder[]::new);
+    }
+
+    /** The {@link Bid#source} of this region's bids at this exchange. It is stored, so it must never change. */
+    public static int idOf(String region, String exchange) {
+        var sum = new CRC32();
+        sum.update((region + "/" + exchange).getBytes(UTF_8));
+        return (int) (sum.getValue() % Integer.MAX_VALUE) + 1;
+    }
+
+    public int id() {
+        return id;
+    }
+
+    /** Counts a bid that was sent, and was no test. */
+    public void countBid(int shard) {
+        bidsByShard[shard].increment();
+    }
+
+    /** The share of its requests that may get bids. */
+    public double bidShare() {
+        return silent ? SILENT_SHARE : 1;
+    }
+
+    void setSilent(boolean isSilent) {
+        silent = isSilent;
+    }
+
+    long takeBids(int shard) {
+        return bidsByShard[shard].sumThenReset();
+    }
+}

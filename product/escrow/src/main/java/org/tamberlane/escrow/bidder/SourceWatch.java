@@ -1,0 +1,104 @@
+package org.tamberlane.escrow.bidder;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.BidCount;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wire.Format;
+
+/**
+ * Finds the exchanges whose notices have stopped, which could bill without limit. It tells each shard how many bids
+ * were sent, and each answers with the sources that have brought it no win. The control thread ticks it.
+ */
+public final class SourceWatch {
+    /** Fewer bids may well all have lost. */
+    private static final long LEAST_BIDS = 10_000;
+
+    private static final long REPORT_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
+
+    private final String region;
+    private final List<Wallet> wallets;
+    private final Outbox outbox;
+    private final RandomGenerator random;
+    private final Map<String, Source> byExchange = new ConcurrentHashMap<>();
+    private final long[] fromStampByShard;
+    private long nextReportNanos;
+
+    /** There is a wallet for each shard. */
+    public SourceWatch(String region, List<Wallet> wallets, Outbox outbox, RandomGenerator random, long nowNanos) {
+        this.region = region;
+        this.wallets = wallets;
+        this.outbox = outbox;
+        this.random = random;
+        this.fromStampByShard = new long[wallets.size()];
+        this.nextReportNanos = nowNanos;
+    }
+
+    /** Any thread may ask. */
+    public Source of(String exchange) {
+        Source known = byExchange.get(exchange);
+        return known != null ? known : byExchange.computeIfAbsent(exchange, this::open);
+    }
+
+    public void tick(long nowNanos) {
+        for (Source source : byExchange.values()) {
+            source.setSilent(isSilent(source.id()));
+        }
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + REPORT_NANOS;
+            report();
+        }
+    }
+
+    private Source open(String exchange) {
+        return new Source(Source.idOf(region, exchange), wallets.size());
+    }
+
+    /** A win in any shard shows that notices arrive. */
+    private boolean isSilent(int source) {
+        long bids = 0;
+        int shardsWithoutWins = 0;
+        for (Wallet wallet : wallets) {
+            for (BidCount count : wallet.newestTerms().withoutWins()) {
+                if (count.source() == source) {
+                    bids += count.bids();
+                    shardsWithoutWins++;
+                }
+            }
+        }
+        return shardsWithoutWins == wallets.size() && bids >= LEAST_BIDS;
+    }
+
+    /** Every shard hears of each source that had bids, since even one that had none of them must say that it has no win. */
+    private void report() {
+        List<List<BidCount>> countsByShard = new ArrayList<>();
+        wallets.forEach(_ -> countsByShard.add(new ArrayList<>()));
+        for (Source source : byExchange.values()) {
+            boolean hadBids = false;
+            for (int shard = 0; shard < wallets.size(); shard++) {
+                long bids = source.takeBids(shard);
+                countsByShard.get(shard).add(new BidCount(source.id(), bids));
+                hadBids |= bids > 0;
+            }
+            if (!hadBids) {
+                countsByShard.forEach(List::removeLast);
+            }
+        }
+        for (int shard = 0; shard < wallets.size(); shard++) {
+            Wallet wallet = wallets.get(shard);
+            List<BidCount> counts = countsByShard.get(shard);
+            if (!counts.isEmpty() && wallet.newestTerms().format() >= Format.SOURCES) {
+                outbox.send(
+                        wallet.broker(),
+                        new Message.BidsSent(shard, random.nextLong(), fromStampByShard[shard], counts));
+            }
+            fromStampByShard[shard] = wallet.newestStampMillis();
+        }
+    }
+}

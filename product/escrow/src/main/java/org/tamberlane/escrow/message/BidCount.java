@@ -1,0 +1,4 @@
+package org.tamberlane.escrow.message;
+
+/** A number of bids of one {@link Bid#source}. */
+public record BidCount(int source, long bids) {}
