@@ -1,5 +1,7 @@
 # Rules that can't be judged
 
+Categories are now judged by the IAB's tables, as [category-tables.md](category-tables.md) tells. The rest holds.
+
 Matching compares hashes, so a block that names a thing one way missed every other way of naming it. On `346d2d1` a beer ad (`1004`) passed a
 `bcat` of alcohol (`1002`), an AMP cache's copy of a blocked site got bids, and so did `EL` when `GRC` was blocked. Each had been treated as "not equal, so allowed".
 A block now has three answers, and "can't tell" is a no-bid. A request that states nothing is still bought: a missing country is not a disguised one.

@@ -136,7 +136,7 @@ public final class Auctioneer<T> {
         if (!request.allowedSeats.allows(opportunity.seat) || request.blockedSeats.contains(opportunity.seat)) {
             return NoBidReason.SEAT;
         }
-        return request.understood ? null : NoBidReason.UNREADABLE_RESTRICTION;
+        return request.understood && request.creativeLimits.canBeJudged() ? null : NoBidReason.UNREADABLE_RESTRICTION;
     }
 
     private @Nullable NoBidReason refusalOfImp() {

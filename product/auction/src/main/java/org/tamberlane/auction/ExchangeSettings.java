@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
@@ -24,7 +25,8 @@ public record ExchangeSettings(
         int defaultTmaxMillis,
         boolean finalLosses,
         PriceFormat price,
-        PrivacyTerms privacy) {
+        PrivacyTerms privacy,
+        OwnCodes ownCodes) {
     public static final int DEFAULT_TMAX_MILLIS = 80;
 
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -41,11 +43,22 @@ public record ExchangeSettings(
     /** An exchange that follows the specification and needs no seat. */
     public static ExchangeSettings standard(String name, boolean finalLosses) {
         return new ExchangeSettings(
-                name, null, null, DEFAULT_TMAX_MILLIS, finalLosses, PriceFormat.STANDARD, PrivacyTerms.DEFAULT);
+                name,
+                null,
+                null,
+                DEFAULT_TMAX_MILLIS,
+                finalLosses,
+                PriceFormat.STANDARD,
+                PrivacyTerms.DEFAULT,
+                OwnCodes.NONE);
     }
 
     public ExchangeSettings withPrivacy(PrivacyTerms terms) {
-        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, terms);
+        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, terms, ownCodes);
+    }
+
+    public ExchangeSettings withOwnCodes(OwnCodes codes) {
+        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, privacy, codes);
     }
 
     private static void requireObject(String bidExt) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
@@ -21,7 +22,14 @@ class AuctionTest {
     void aBidCarriesEverythingThatAnExchangeNeeds() {
         Market one = Market.withCreative(BANNER + ",'categories':['IAB7-39'],'attributes':[4],'language':'en'");
         one.exchange = new ExchangeSettings(
-                "x", "seat\"7", "{\"billing_id\":5}", 80, true, PriceFormat.STANDARD, PrivacyTerms.DEFAULT);
+                "x",
+                "seat\"7",
+                "{\"billing_id\":5}",
+                80,
+                true,
+                PriceFormat.STANDARD,
+                PrivacyTerms.DEFAULT,
+                OwnCodes.NONE);
         one.answer(BANNER_IMP, "");
         assertThat(one.response()).isEqualTo(Market.json("""
                 {'id':'r','cur':'USD','seatbid':[{'seat':'seat\\'7','bid':[{'id':'b0','impid':'1','price':2.5,'exp':240,

@@ -58,6 +58,13 @@ class BlockListTest {
                 "https://good.example:x@bad.example/",
                 "HTTPS://M.BAD.EXAMPLE.:8443/",
                 "https:/bad.example",
+                "https:bad.example",
+                "https://good.example%2F@bad.example/",
+                "https://good.example%3Fa%23@bad.example/",
+                "https://good.example%252F@bad.example/",
+                "https%3A%2F%2Fgood.example%252F%40bad.example",
+                "https://good.example／@bad.example/",
+                "https://b\\tad.example/",
                 "https://bad.example\\\\a",
                 "android-app://bad.example/a",
                 "\\thttps://bad.example\\n"
@@ -68,6 +75,18 @@ class BlockListTest {
                 .isFalse();
         assertThat(Market.withTargeting("'blocked_properties':['good.example']").bids(BANNER_IMP, site))
                 .isTrue();
+    }
+
+    @Test
+    void aPageWhoseHostIsInDoubtIsBlocked() {
+        Market market = Market.withTargeting("'blocked_properties':['bad.example']");
+        for (String page : List.of(
+                "good.example%2F@bad.example",
+                "https%3A%2F%2Fbad.example%2F@good.example/",
+                "https://" + "a".repeat(2027) + "@good.example@bad.example/")) {
+            assertThat(market.bids(BANNER_IMP, "'site':{'page':'" + page + "'}"))
+                    .isFalse();
+        }
     }
 
     @Test
@@ -177,6 +196,16 @@ class BlockListTest {
         assertThat(market.bids(BANNER_IMP, "'bapp':[" + others + "'1']")).isTrue();
         assertThat(market.answer(BANNER_IMP, "'bapp':[" + others + "'https://apps.apple.com/us/app/id12345']"))
                 .isEqualTo("NO_FUNDED_MATCH");
+    }
+
+    @Test
+    void noEntryOfBadvStandsInForALaterOne() {
+        Market market = advertising("x.example");
+        // These two have one hash if it is taken without a secret.
+        assertThat(market.bids(BANNER_IMP, "'badv':['https://y.example/054407yTxh9Yjo']"))
+                .isTrue();
+        assertThat(market.bids(BANNER_IMP, "'badv':['https://x.example/spring/landing']"))
+                .isFalse();
     }
 
     @Test

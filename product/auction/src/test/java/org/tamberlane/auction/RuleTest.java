@@ -9,13 +9,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
 /** What a request may demand. The campaign bids $2.50 for ads.acme.example, from the seat "us". */
 class RuleTest {
     private static final ExchangeSettings SEATED =
-            new ExchangeSettings("x", "us", null, 80, false, PriceFormat.STANDARD, PrivacyTerms.DEFAULT);
+            new ExchangeSettings("x", "us", null, 80, false, PriceFormat.STANDARD, PrivacyTerms.DEFAULT, OwnCodes.NONE);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -29,8 +30,9 @@ class RuleTest {
             'bcat':['IAB7-3','IAB17']           | 'categories':['IAB7-39']              | c
             'bcat':['IAB1']                     | 'categories':['IAB17-3']              | c
             'bcat':['IAB7']                     |                                       | NO_FUNDED_MATCH
-            'bcat':['211'],'cattax':6           | 'categories':['IAB7']                 | UNREADABLE_RESTRICTION
-            'bcat':['211'],'cattax':6           | 'categories':['3'],'category_taxonomy':6 | UNREADABLE_RESTRICTION
+            'bcat':['211'],'cattax':6           | 'categories':['IAB7']                 | c
+            'bcat':['211'],'cattax':6           | 'categories':['3'],'category_taxonomy':6 | c
+            'bcat':['5000'],'cattax':6          | 'categories':['IAB7']                 | UNREADABLE_RESTRICTION
             'cattax':6                          | 'categories':['IAB7']                 | c
             'acat':['IAB7']                     | 'categories':['IAB7-39']              | c
             'acat':['IAB7']                     | 'categories':['IAB7-39','IAB8']       | NO_FUNDED_MATCH

@@ -140,21 +140,30 @@ class FlawsTest {
     }
 
     @Test
+    void aBlockedCategoryIsAPublicCodeOrName() {
+        assertThat(Flaws.of(CampaignJson.read(with("blocked_categories", "Alcohol|Gambling"))))
+                .isEmpty();
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> CampaignJson.read(with("blocked_categories", "Alcohol|Naughty things")))
+                .withMessageContaining("is no code or name of an IAB category");
+    }
+
+    @Test
     void whatCostsBidsIsTakenWithAWarning() {
-        ObjectNode json = with("blocked_categories", "Gambling");
+        ObjectNode json = with("blocked_categories", "BSW1");
         json.set("creatives", Json.parse("""
                 [{"id": "v", "type": "video", "mimes": ["video/mp4"], "duration": 15, "protocol": 3, "domain": "acme.example",
-                  "markup": "<VAST><Duration>00:00:30</Duration></VAST>"},
+                  "markup": "<VAST version='4.2'><Duration>00:00:30</Duration></VAST>"},
                  {"id": "b", "type": "banner", "sizes": ["1x1"], "markup": "m", "domain": "acme.example",
-                  "categories": ["1004"], "category_taxonomy": 8}]""", ""));
+                  "categories": ["9004"], "category_taxonomy": 8}]""", ""));
 
         assertThat(Flaws.of(CampaignJson.read(json)))
                 .extracting(Flaw::field)
                 .containsExactlyInAnyOrder(
-                        "targeting.blocked_categories[0]",
                         "targeting.blocked_categories[1]",
                         "creatives[0].categories",
                         "creatives[0].duration",
+                        "creatives[0].protocol",
                         "creatives[1].categories");
     }
 

@@ -46,7 +46,7 @@ final class RequestKeys {
         keys.addAll(context.segments.ids);
         keys.add(place.city);
         keys.addAll(place.regions);
-        keys.addAll(context.categories);
+        keys.addAll(context.pageCategories.codes);
         keys.add(place.country);
         keys.add(context.operatingSystem);
         keys.add(opportunity.exchange);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.security.SecureRandom;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.json.Words;
 import org.tamberlane.campaign.meaning.Entries;
@@ -42,6 +42,9 @@ public enum Kind {
     /** No more than this is parsed of a page or of a lone name. */
     public static final int MAX_UNTIDY_BYTES = 2048;
 
+    /** Unknown to senders, who could otherwise make up a text that has another's key. So keys mean nothing to another process. */
+    private static final long SECRET = new SecureRandom().nextLong();
+
     private static final int NOT_PLAIN = -1;
 
     private static final long HTTPS = Text.of("https://").word(0);
@@ -73,42 +76,34 @@ public enum Kind {
     }
 
     /**
-     * Adds an entry of a request's list of properties or categories, and if asked, the category above it. False, with
+     * Adds an entry of a request's list of properties or categories. False, with
      * nothing added, unless it is one name in the usual spelling.
      */
-    public boolean addPlain(Text entry, KeySet keys, @Nullable KeySet parents) {
+    public boolean addPlain(Text entry, KeySet keys) {
         int from = start(entry);
         int to = plainEnd(entry, from);
         boolean plain = this == PROPERTY
                 ? to >= entry.length() - 1 && isPlainHost(entry, from, to)
                 : to == entry.length() && isPlainCode(entry);
         if (plain) {
-            addListed(entry, from, to, keys, parents);
+            keys.add(hash(entry, from, to));
         }
         return plain;
     }
 
     /** As {@link #addPlain}, for all that any entry names. False if it has a wildcard that can't be matched. */
-    public boolean addUntidy(Text entry, KeySet keys, @Nullable KeySet parents) {
+    public boolean addUntidy(Text entry, KeySet keys) {
         String text = entry.toString();
         Reading reading = read(text);
         for (int i = 0; i < reading.values().size(); i++) {
             Text name = Text.of(reading.values().get(i));
-            addListed(name, start(name), name.length(), keys, parents);
+            keys.add(hash(name, start(name), name.length()));
         }
         return reading.fault() == null || !text.contains("*");
     }
 
     private Reading read(String entry) {
         return this == PROPERTY ? PropertyNames.blocked(entry) : Entries.categories(entry);
-    }
-
-    private void addListed(Text value, int from, int to, KeySet keys, @Nullable KeySet parents) {
-        keys.add(hash(value, from, to));
-        int dash = parents == null ? to : value.find('-', from);
-        if (parents != null && dash < to) {
-            parents.add(hash(value, from, dash));
-        }
     }
 
     /** Adds a category or domain and those above it: IAB7 for IAB7-39, example.com for news.example.com. */
@@ -252,7 +247,7 @@ public enum Kind {
         if (length == 0) {
             return NO_KEY;
         }
-        long hash = ((long) length << 8 | ordinal()) * 0x9E3779B97F4A7C15L;
+        long hash = HashCommon.murmurHash3(((long) length << 8 | ordinal()) ^ SECRET);
         for (int done = 0; done < length; done += Long.BYTES) {
             long word = Words.part(bytes, offset + done, Math.min(length - done, Long.BYTES));
             if (foldCase) {

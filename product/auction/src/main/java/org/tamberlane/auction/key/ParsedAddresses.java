@@ -1,5 +1,6 @@
 package org.tamberlane.auction.key;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Text;
 
 /**
@@ -9,24 +10,29 @@ import org.tamberlane.auction.json.Text;
 public final class ParsedAddresses {
     private static final int PLACES = 1 << 13;
 
-    /** Two words a place: a hash of the entry as it was written, and its key. */
-    private final long[] table = new long[2 * PLACES];
+    private static final int MAX_KEPT_BYTES = 256;
+
+    // By place: the entry as it was written, and its key.
+    private final @Nullable Text[] entries = new Text[PLACES];
+    private final long[] entryKeys = new long[PLACES];
 
     private final KeySet parsed = new KeySet();
 
     /** As {@link Kind#addUntidy} for a property. */
     public boolean add(Text entry, KeySet keys) {
-        long hash = Kind.DEAL.hash(entry, 0, entry.length()); // which folds no letters
-        int place = 2 * ((int) hash & (PLACES - 1));
-        if (table[place] == hash) {
-            keys.add(table[place + 1]);
+        int place = (int) Kind.DEAL.hash(entry, 0, entry.length()) & (PLACES - 1); // which folds no letters
+        Text kept = entries[place];
+        if (kept != null && kept.sameAs(entry)) {
+            keys.add(entryKeys[place]);
             return true;
         }
         parsed.clear();
-        boolean understood = Kind.PROPERTY.addUntidy(entry, parsed, null);
-        if (understood && parsed.size() == 1) {
-            table[place] = hash;
-            table[place + 1] = parsed.get(0);
+        boolean understood = Kind.PROPERTY.addUntidy(entry, parsed);
+        if (understood && parsed.size() == 1 && entry.length() <= MAX_KEPT_BYTES) {
+            kept = kept == null ? new Text() : kept;
+            kept.copy(entry);
+            entries[place] = kept;
+            entryKeys[place] = parsed.get(0);
         }
         keys.addAll(parsed);
         return understood;

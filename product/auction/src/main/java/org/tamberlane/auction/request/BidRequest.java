@@ -6,6 +6,7 @@ import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.key.OwnCodes;
 
 /**
  * What matters to us in an OpenRTB bid request. This and the objects within it are filled anew for every request, each
@@ -59,10 +60,8 @@ public final class BidRequest {
                 default -> creativeLimits.read(field, in);
             }
         }
-        understood = in.endPart(outer)
-                && !context.privacy.demandsDisclosure
-                && context.quantity.understood
-                && creativeLimits.canBeJudged();
+        understood = in.endPart(outer) && !context.privacy.demandsDisclosure && context.quantity.understood;
+        creativeLimits.finish();
         context.finish();
         checkIds();
     }
@@ -71,6 +70,12 @@ public final class BidRequest {
     void abandon() {
         clear();
         understood = false;
+    }
+
+    public void setOwnCodes(OwnCodes ofExchange) {
+        context.pageCategories.list.setOwnCodes(ofExchange);
+        creativeLimits.blockedCategories.setOwnCodes(ofExchange);
+        creativeLimits.allowedCategories.setOwnCodes(ofExchange);
     }
 
     /** The deals and auction type that apply to the imp. */

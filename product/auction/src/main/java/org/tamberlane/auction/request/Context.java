@@ -3,7 +3,6 @@ package org.tamberlane.auction.request;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.key.IabCodes;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.Sites;
@@ -25,8 +24,7 @@ public final class Context {
     /** Whether the page is a copy that does not say whose. */
     public boolean hidesSite;
 
-    /** With their parents. */
-    public final KeySet categories = new KeySet();
+    public final PageCategories pageCategories = new PageCategories();
 
     /** After {@link #applyPrivacy}, empty where their use is forbidden. */
     public final Segments segments = new Segments();
@@ -45,8 +43,6 @@ public final class Context {
     private final Sites sites = new Sites();
     private final Place devicePlace = new Place();
     private final Place homePlace = new Place();
-    private boolean onlyIabCategories;
-    private int categoryCount;
     private long siteDomain;
     private long appBundle;
     private PrivacyTerms terms = PrivacyTerms.DEFAULT;
@@ -58,10 +54,6 @@ public final class Context {
         boolean useHome =
                 devicePlace.country == Kind.NO_KEY && (homePlace.country != Kind.NO_KEY || devicePlace.isUnknown());
         return useHome ? homePlace : devicePlace;
-    }
-
-    public boolean hasOnlyIabCategories() {
-        return onlyIabCategories;
     }
 
     /** Drops the segments if they may not be used. */
@@ -93,8 +85,7 @@ public final class Context {
         appBundle = Kind.NO_KEY;
         blockableProperties.clear();
         hidesSite = false;
-        categories.clear();
-        categoryCount = 0;
+        pageCategories.clear();
         segments.clear();
         operatingSystem = Kind.NO_KEY;
         deviceType = 0;
@@ -117,13 +108,14 @@ public final class Context {
 
     void finish() {
 
-        onlyIabCategories = IabCodes.areAll(categories);
         properties.add(siteDomain);
         properties.add(appBundle);
         place().finish();
     }
 
     private void readProperty(JsonValues in, boolean isApp) {
+        int firstCategory = pageCategories.list.size();
+        int taxonomy = 0;
         for (Field field = in.firstField(); field != null; field = in.nextField()) {
             switch (field) {
                 case DOMAIN, PAGE -> {
@@ -139,34 +131,13 @@ public final class Context {
                     appBundle = isApp ? bundle : appBundle;
                     blockableProperties.add(bundle);
                 }
-                case CAT, SECTIONCAT, PAGECAT -> readCategories(in);
-                case CONTENT -> readContent(in);
+                case CAT, SECTIONCAT, PAGECAT -> pageCategories.readList(in);
+                case CATTAX -> taxonomy = PageCategories.readTaxonomy(in);
+                case CONTENT -> pageCategories.readContent(in);
                 default -> quantity.read(field, in);
             }
         }
-    }
-
-    private void readContent(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
-            if (field == Field.CAT) {
-                readCategories(in);
-            } else {
-                in.skip();
-            }
-        }
-    }
-
-    private void readCategories(JsonValues in) {
-        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            int before = categories.size();
-            Text category = in.text();
-            if (!Kind.CATEGORY.addPlainWithParents(category, categories)) {
-                in.effort.spendOnParsing(category, Kind.MAX_UNTIDY_BYTES);
-                Kind.CATEGORY.addWithParents(category, categories);
-            }
-            categoryCount += Math.max(1, categories.size() - before);
-            Limits.checkTargetedValues(categoryCount);
-        }
+        pageCategories.list.setTaxonomy(firstCategory, pageCategories.list.size(), taxonomy);
     }
 
     private void readDevice(JsonValues in) {

@@ -4,18 +4,20 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.key.IabCodes;
+import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.ParsedAddresses;
+import org.tamberlane.campaign.meaning.Categories;
 
 /** What a request demands of the creatives for all its imps. */
 public final class CreativeLimits {
-    private static final int CONTENT_TAXONOMY_1 = 1;
+    // The two lists of categories, as codes and as what those stand for.
+    public final KeySet blockedCodes = new KeySet();
+    public final KeySet allowedCodes = new KeySet();
+    public final CategoryList blockedCategories = new CategoryList();
+    public final CategoryList allowedCategories = new CategoryList();
 
-    public final KeySet blockedCategories = new KeySet();
-    public final KeySet parentsOfBlockedCategories = new KeySet();
-    public final KeySet allowedCategories = new KeySet();
     public final KeySet blockedAdvertisers = new KeySet();
     public final KeySet blockedApps = new KeySet();
     public final KeySet allowedLanguages = new KeySet();
@@ -26,25 +28,30 @@ public final class CreativeLimits {
     void clear() {
 
         blockedCategories.clear();
-        parentsOfBlockedCategories.clear();
+        blockedCodes.clear();
+        allowedCodes.clear();
         allowedCategories.clear();
         blockedAdvertisers.clear();
         blockedApps.clear();
         allowedLanguages.clear();
-        categoryTaxonomy = CONTENT_TAXONOMY_1;
+        categoryTaxonomy = Categories.FIRST_TAXONOMY;
     }
 
-    /** False if {@code bcat} has anything but {@link IabCodes}. */
-    boolean canBeJudged() {
-        return blockedCategories.isEmpty()
-                || (categoryTaxonomy == CONTENT_TAXONOMY_1 && IabCodes.areAll(blockedCategories));
+    void finish() {
+        blockedCategories.setTaxonomy(0, blockedCategories.size(), categoryTaxonomy);
+        allowedCategories.setTaxonomy(0, allowedCategories.size(), categoryTaxonomy);
+    }
+
+    /** False if {@code bcat} has a public code that we don't know. */
+    public boolean canBeJudged() {
+        return categoryTaxonomy == Categories.FIRST_TAXONOMY || !blockedCategories.hasUnknownNumber();
     }
 
     void read(Field field, JsonValues in) {
         switch (field) {
-            case BCAT -> readList(in, Kind.CATEGORY, blockedCategories, parentsOfBlockedCategories);
-            case ACAT -> readList(in, Kind.CATEGORY, allowedCategories, null);
-            case CATTAX -> categoryTaxonomy = Math.max(in.integer(0), CONTENT_TAXONOMY_1);
+            case BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories);
+            case ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories);
+            case CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
             case BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
             case BAPP -> readList(in, Kind.PROPERTY, blockedApps, null);
             case WLANG, WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
@@ -52,16 +59,18 @@ public final class CreativeLimits {
         }
     }
 
-    /** {@code parents} gets the categories above those listed. */
-    private void readList(JsonValues in, Kind kind, KeySet keys, @Nullable KeySet parents) {
+    private void readList(JsonValues in, Kind kind, KeySet keys, @Nullable CategoryList categories) {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             Text entry = in.text();
-            if (kind.addPlain(entry, keys, parents)) {
+            if (categories != null) {
+                categories.add(entry, in.effort);
+            }
+            if (kind.addPlain(entry, keys)) {
                 continue;
             }
             in.effort.spendOnParsing(entry, Integer.MAX_VALUE);
-            if (!(kind == Kind.PROPERTY ? addresses.add(entry, keys) : kind.addUntidy(entry, keys, parents))
+            if (!(kind == Kind.PROPERTY ? addresses.add(entry, keys) : kind.addUntidy(entry, keys))
                     || (loneValue && entry.find(',', 0) < entry.length())) {
                 in.raiseDoubt();
             }

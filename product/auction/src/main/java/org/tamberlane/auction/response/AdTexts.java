@@ -14,6 +14,7 @@ import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.Protocols;
 
 /**
  * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. Immutable.
@@ -155,7 +156,8 @@ public final class AdTexts {
     private static String writeMedia(int markupType, Creative.Media media, JsonOutput out) {
         out.raw(",\"mtype\":").number(markupType);
         out.raw(",\"dur\":").number(Durations.of(media).longestSeconds());
-        out.raw(",\"protocol\":").number(media.protocol());
+        int protocol = Protocols.needed(media);
+        out.raw(",\"protocol\":").number(protocol == Protocols.UNKNOWN ? media.protocol() : protocol);
         return media.markup();
     }
 }

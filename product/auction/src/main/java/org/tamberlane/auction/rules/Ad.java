@@ -2,7 +2,9 @@ package org.tamberlane.auction.rules;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.CreativeLimits;
@@ -11,6 +13,8 @@ import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.auction.request.Slot;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.Categories;
+import org.tamberlane.campaign.meaning.Category;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
@@ -35,8 +39,14 @@ final class Ad {
     /** The advertiser's domain and its parents. */
     static final int DOMAINS = 5;
 
-    /** Two words for each category: its key, and its parent's or its own again. The operand is the taxonomy. */
+    /**
+     * For each category: its key, its parent's or its own again, and its number or {@link #NOT_PUBLIC}. The operand is the
+     * taxonomy.
+     */
     static final int CATEGORIES = 6;
+
+    static final int WORDS_PER_CATEGORY = 3;
+    private static final int NOT_PUBLIC = -1;
 
     /** One key, or none if the language is unstated. */
     static final int LANGUAGE = 7;
@@ -133,16 +143,8 @@ final class Ad {
         int domains = out.open(DOMAINS, 0);
         out.addWithParents(Kind.PROPERTY, creative.domain());
         out.closeSorted(domains);
-        int categories = out.open(CATEGORIES, creative.categoryTaxonomy());
-        for (String category : Declarations.narrowestCategories(creative)) {
-            int lineEnd = out.size() + 2;
-            out.addWithParents(Kind.CATEGORY, category);
-            while (out.size() < lineEnd) {
-                out.add(out.key(Kind.CATEGORY, category));
-            }
-        }
-        out.close(categories);
-        if (!Entries.hasOnlyIabCodes(creative)) {
+        writeCategories(creative, out);
+        if (!Categories.areClear(creative)) {
             out.open(UNCLEAR_CATEGORY, 0);
         }
         int language = out.open(LANGUAGE, 0);
@@ -164,7 +166,7 @@ final class Ad {
                 case APP -> !limits.blockedApps.containsAny(words, from, to);
                 case DOMAINS -> !limits.blockedAdvertisers.containsAny(words, from, to);
                 case CATEGORIES -> hasAllowedCategories(words, clause, limits);
-                case UNCLEAR_CATEGORY -> limits.blockedCategories.isEmpty();
+                case UNCLEAR_CATEGORY -> limits.blockedCategories.categories().isEmpty();
                 case LANGUAGE ->
                     limits.allowedLanguages.isEmpty() || limits.allowedLanguages.containsAny(words, from, to);
                 default -> throw new IllegalStateException("not a creative's clause");
@@ -176,22 +178,65 @@ final class Ad {
         return true;
     }
 
+    private static void writeCategories(Creative creative, Clauses out) {
+        int clause = out.open(CATEGORIES, creative.categoryTaxonomy());
+        List<String> codes = Entries.categoriesOf(creative);
+        List<List<Category>> meanings =
+                codes.stream().map(code -> Categories.of(code, creative)).toList();
+        for (int i = 0; i < codes.size(); i++) {
+            if (meanings.get(i).isEmpty()) {
+                writeCategory(codes.get(i), NOT_PUBLIC, out);
+            }
+            for (Category category : meanings.get(i)) {
+                // IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more.
+                if (meanings.stream()
+                        .noneMatch(other -> other.size() == 1
+                                && other.getFirst().number != category.number
+                                && other.getFirst().isWithin(category))) {
+                    writeCategory(codes.get(i), category.number, out);
+                }
+            }
+        }
+        out.close(clause);
+    }
+
+    private static void writeCategory(String code, int number, Clauses out) {
+        int dash = code.indexOf('-');
+        out.add(out.key(Kind.CATEGORY, code));
+        out.add(out.key(Kind.CATEGORY, dash > 0 ? code.substring(0, dash) : code));
+        out.add(number);
+    }
+
     private static boolean hasAllowedCategories(long[] words, int clause, CreativeLimits limits) {
-        KeySet blocked = limits.blockedCategories;
-        KeySet allowed = limits.allowedCategories;
+        KeySet blocked = limits.blockedCodes;
+        KeySet allowed = limits.allowedCodes;
         if (blocked.isEmpty() && allowed.isEmpty()) {
             return true;
         }
         int end = Clauses.end(words, clause);
-        for (int at = clause + 1; at < end; at += 2) {
+        for (int at = clause + 1; at < end; at += WORDS_PER_CATEGORY) {
+            Category category = words[at + 2] == NOT_PUBLIC ? null : Categories.get((int) words[at + 2]);
             if (blocked.contains(words[at])
                     || blocked.contains(words[at + 1])
-                    || limits.parentsOfBlockedCategories.contains(words[at])
-                    || !(allowed.allows(words[at]) || allowed.contains(words[at + 1]))) {
+                    || any(category, Category::isBlockedAd, limits.blockedCategories)
+                    || !(allowed.allows(words[at])
+                            || allowed.contains(words[at + 1])
+                            || any(category, Category::isWithin, limits.allowedCategories))) {
                 return false;
             }
         }
         // An ad that states no category could be in any.
-        return limits.categoryTaxonomy == Clauses.operand(words[clause]) && end > clause + 1;
+        return allowed.isEmpty() || (limits.categoryTaxonomy == Clauses.operand(words[clause]) && end > clause + 1);
+    }
+
+    private static boolean any(
+            @Nullable Category category, BiPredicate<Category, Category> relation, CategoryList list) {
+        List<Category> listed = list.categories();
+        for (int i = 0; category != null && i < listed.size(); i++) {
+            if (relation.test(category, listed.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 }

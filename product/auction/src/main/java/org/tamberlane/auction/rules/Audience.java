@@ -8,6 +8,8 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.meaning.Categories;
+import org.tamberlane.campaign.meaning.Category;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.campaign.meaning.PropertyNames;
@@ -37,8 +39,11 @@ public final class Audience {
     private static final int PROVIDERS_SEGMENTS = 16;
     static final int BLOCKED_PROVIDERS_SEGMENTS = 17;
 
-    /** It blocks a code of another taxonomy, under which any of a site's categories could lie. */
+    /** It blocks something that is no public category, under which any of a site's categories could lie. */
     static final int NO_CATEGORY = 18;
+
+    /** The numbers of the categories that its {@link #BLOCKED_CATEGORIES} stand for. */
+    private static final int BLOCKED_PUBLIC_CATEGORIES = 19;
 
     private Audience() {}
 
@@ -59,9 +64,7 @@ public final class Audience {
         out.keys(PROPERTIES, Kind.PROPERTY, targeting.properties(), PropertyNames::targeted);
         out.keys(BLOCKED_COUNTRIES, Kind.COUNTRY, targeting.blockedCountries());
         out.keys(BLOCKED_CATEGORIES, Kind.CATEGORY, targeting.blockedCategories(), Entries::categories);
-        if (Flaws.blocksOtherCodes(targeting)) {
-            out.open(NO_CATEGORY, 0);
-        }
+        writeBlockedCategories(targeting.blockedCategories(), out);
         if (SegmentLists.nameProviders(targeting.segments())) {
             SegmentLists.writeWithProviders(PROVIDERS_SEGMENTS, targeting.segments(), false, out);
         }
@@ -71,6 +74,27 @@ public final class Audience {
             out.keys(BLOCKED_SEGMENTS, Kind.SEGMENT, targeting.blockedSegments());
         }
         out.keys(BLOCKED_PROPERTIES, Kind.PROPERTY, targeting.blockedProperties(), PropertyNames::blocked);
+    }
+
+    private static void writeBlockedCategories(List<String> entries, Clauses out) {
+        if (entries.stream().anyMatch(Flaws::cannotBeJudged)) {
+            out.open(NO_CATEGORY, 0);
+        } else if (!entries.isEmpty()) {
+            int clause = out.open(BLOCKED_PUBLIC_CATEGORIES, 0);
+            entries.forEach(entry -> Categories.of(entry).forEach(category -> out.add(category.number)));
+            out.closeSorted(clause);
+        }
+    }
+
+    private static boolean blocksAny(long[] words, int from, int to, List<Category> ofPage) {
+        for (int i = 0; i < ofPage.size(); i++) {
+            for (int at = from; at < to; at++) {
+                if (ofPage.get(i).isBlockedPage(Categories.get((int) words[at]))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Whether the clauses before {@code end} all hold. */
@@ -86,7 +110,7 @@ public final class Audience {
                 case PROVIDERS_SEGMENTS -> context.segments.withProviders().containsAny(words, from, to);
                 case CITIES -> has(words, from, to, context.place().city);
                 case REGIONS -> context.place().regions.containsAny(words, from, to);
-                case CATEGORIES -> context.categories.containsAny(words, from, to);
+                case CATEGORIES -> context.pageCategories.codes.containsAny(words, from, to);
                 case COUNTRIES -> has(words, from, to, context.place().country);
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange);
@@ -94,9 +118,10 @@ public final class Audience {
                 case SCHEDULE -> Schedule.allows(words, from, zone, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
-                case NO_CATEGORY -> context.categories.isEmpty();
+                case NO_CATEGORY -> !context.pageCategories.anyStated();
                 case BLOCKED_CATEGORIES ->
-                    context.hasOnlyIabCategories() && !context.categories.containsAny(words, from, to);
+                    context.pageCategories.canBeJudged() && !context.pageCategories.codes.containsAny(words, from, to);
+                case BLOCKED_PUBLIC_CATEGORIES -> !blocksAny(words, from, to, context.pageCategories.list.categories());
                 case BLOCKED_SEGMENTS ->
                     context.showsAllSegments() && !context.segments.ids.containsAny(words, from, to);
                 case BLOCKED_PROVIDERS_SEGMENTS ->

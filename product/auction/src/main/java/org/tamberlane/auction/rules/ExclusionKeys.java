@@ -36,18 +36,18 @@ public final class ExclusionKeys {
         CreativeLimits limits = request.creativeLimits;
         keys.clear();
         add(context.blockableProperties, 0, keys);
-        add(context.categories, 0, keys);
+        add(context.pageCategories.codes, 0, keys);
         add(context.segments.ids, 0, keys);
         keys.add(context.place().country);
-        add(limits.blockedCategories, IN_BCAT, keys);
+        add(limits.blockedCodes, IN_BCAT, keys);
         add(limits.blockedAdvertisers, IN_BADV, keys);
         add(limits.blockedApps, IN_BAPP, keys);
         addIf(context.hidesSite, HIDDEN_SITE, keys);
         addIf(!context.showsAllSegments(), HIDDEN_SEGMENTS, keys);
         addIf(Countries.isUnclear(context.place().country), UNCLEAR_COUNTRY, keys);
-        addIf(!context.hasOnlyIabCategories(), UNCLEAR_CATEGORIES, keys);
-        addIf(!context.categories.isEmpty(), HAS_CATEGORIES, keys);
-        addIf(!limits.blockedCategories.isEmpty(), HAS_BCAT, keys);
+        addIf(!context.pageCategories.canBeJudged(), UNCLEAR_CATEGORIES, keys);
+        addIf(context.pageCategories.anyStated(), HAS_CATEGORIES, keys);
+        addIf(!limits.blockedCategories.categories().isEmpty(), HAS_BCAT, keys);
         addIf(!limits.allowedLanguages.isEmpty(), HAS_WLANG, keys);
         boolean allSecure = true;
         for (int i = 0; i < request.imps.size(); i++) {
@@ -87,7 +87,12 @@ public final class ExclusionKeys {
     private static void addOfAd(long[] words, int ad, LongArrayList keys) {
         for (int clause = ad + 1; clause < Clauses.end(words, ad); clause = Clauses.end(words, clause)) {
             switch (Clauses.code(words[clause])) {
-                case Ad.CATEGORIES -> addBody(words, clause, IN_BCAT, keys);
+                case Ad.CATEGORIES -> {
+                    for (int at = clause + 1; at < Clauses.end(words, clause); at += Ad.WORDS_PER_CATEGORY) {
+                        keys.add(words[at] + IN_BCAT);
+                        keys.add(words[at + 1] + IN_BCAT);
+                    }
+                }
                 case Ad.DOMAINS -> addBody(words, clause, IN_BADV, keys);
                 case Ad.APP -> addBody(words, clause, IN_BAPP, keys);
                 case Ad.UNCLEAR_CATEGORY -> keys.add(HAS_BCAT);

@@ -7,6 +7,7 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.meaning.Durations;
+import org.tamberlane.campaign.meaning.Protocols;
 
 /** What is particular to a video or an audio spot, as {@link Clauses}. */
 final class MediaAd {
@@ -37,7 +38,7 @@ final class MediaAd {
         if (durations.shortestSeconds() != durations.longestSeconds()) {
             out.open(DURATION, durations.shortestSeconds());
         }
-        out.open(PROTOCOL, media.protocol());
+        out.open(PROTOCOL, Protocols.needed(media));
         writeDelivery(media, out);
         if (media.bitrateKbps() != 0) {
             out.open(BITRATE, media.bitrateKbps());

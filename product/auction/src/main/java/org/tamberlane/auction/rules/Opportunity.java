@@ -50,6 +50,7 @@ public final class Opportunity {
         exchange = names.exchange();
         seat = names.seat();
         wallMillis = nowMillis;
+        request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.notice.PriceUnit;
@@ -58,7 +59,8 @@ public final class Exchange {
                             config.priceMacro(),
                             PriceUnit.valueOf(config.priceUnit().name()),
                             cipher),
-                    new PrivacyTerms(tcfVendorId, config.statesGdpr()));
+                    new PrivacyTerms(tcfVendorId, config.statesGdpr()),
+                    new OwnCodes(config.categoryMap()));
             return new Exchange(
                     auction,
                     config.networkAllowance().toNanos(),

@@ -3,6 +3,7 @@ package org.tamberlane.bidder.notice;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.notice.PriceUnit;
@@ -27,7 +28,14 @@ final class Samples {
                         "encrypted",
                         new Exchange(
                                 new ExchangeSettings(
-                                        "encrypted", null, null, 80, true, encrypted, PrivacyTerms.DEFAULT),
+                                        "encrypted",
+                                        null,
+                                        null,
+                                        80,
+                                        true,
+                                        encrypted,
+                                        PrivacyTerms.DEFAULT,
+                                        OwnCodes.NONE),
                                 0,
                                 "key",
                                 List.of(),

@@ -108,6 +108,9 @@ final class TargetingJson {
             alpha3ByCode.put(alpha2, alpha3);
             alpha3ByCode.put(alpha3, alpha3);
         }
+        // Kosovo has no code in the standard, and location data gives it these.
+        alpha3ByCode.put("XK", "XKX");
+        alpha3ByCode.put("XKX", "XKX");
         return alpha3ByCode;
     }
 }

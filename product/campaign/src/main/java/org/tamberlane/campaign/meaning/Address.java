@@ -31,7 +31,7 @@ record Address(String name, boolean wildcard, String text, int restStart) {
     static Address parse(String written) {
         String text = unwrap(written);
         for (int i = 0; i < MAX_ENCODINGS && text.indexOf('%') >= 0; i++) {
-            text = percentDecode(text);
+            text = percentDecode(withoutUser(text));
         }
         text = text.strip();
         int start = afterScheme(text);
@@ -50,6 +50,33 @@ record Address(String name, boolean wildcard, String text, int restStart) {
         }
         int host = start + (text.startsWith("*.", start) ? 2 : text.startsWith(".", start) ? 1 : 0);
         return new Address(name(text, host, colon < 0 ? end : colon), host > start, text, end);
+    }
+
+    /**
+     * Drops the user name and password of a URL that shows its scheme, as a browser finds them. Decoding or normalising
+     * them first could turn them into a host and a path.
+     */
+    static String withoutUser(String url) {
+        int start = afterScheme(url);
+        int user = start == 0 ? -1 : url.lastIndexOf('@', authorityEnd(url, start) - 1);
+        return user < start ? url : url.substring(0, start) + url.substring(user + 1);
+    }
+
+    /** Whether its host could lie past its end. */
+    static boolean endsInAuthority(String url) {
+        return authorityEnd(url, afterScheme(url)) == url.length();
+    }
+
+    static boolean hasScheme(String url) {
+        return afterScheme(url) > 0;
+    }
+
+    private static int authorityEnd(String url, int start) {
+        int end = start;
+        while (end < url.length() && "/\\?#".indexOf(url.charAt(end)) < 0) {
+            end++;
+        }
+        return end;
     }
 
     /** The path and query. */
@@ -140,12 +167,14 @@ record Address(String name, boolean wildcard, String text, int restStart) {
                 && (isLetter(text.charAt(at)) || (at > 0 && "0123456789+-".indexOf(text.charAt(at)) >= 0))) {
             at++;
         }
-        if (at == 0 || !text.startsWith(":/", at)) {
+        // Browsers need no slash after these two.
+        boolean web = (at == 4 || at == 5) && text.regionMatches(true, 0, "https", 0, at);
+        if (at == 0 || !text.startsWith(web ? ":" : ":/", at)) {
             return text.startsWith("//") ? 2 : 0;
         }
         do {
             at++;
-        } while (at < text.length() && text.charAt(at) == '/');
+        } while (at < text.length() && (text.charAt(at) == '/' || text.charAt(at) == '\\'));
         return at;
     }
 

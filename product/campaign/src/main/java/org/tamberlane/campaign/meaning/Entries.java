@@ -24,7 +24,7 @@ public final class Entries {
     private static final Pattern STRAY_JOINER = Pattern.compile("(?<![^\\p{ASCII}])[\\u200c\\u200d]+");
 
     /** Nearly every category is one of these, and a look-up is far faster than a pattern. */
-    public static final Set<String> IAB_CODES = IntStream.rangeClosed(1, 26)
+    private static final Set<String> IAB_CODES = IntStream.rangeClosed(1, 26)
             .boxed()
             .flatMap(parent ->
                     IntStream.rangeClosed(0, 60).mapToObj(child -> "IAB" + parent + (child == 0 ? "" : "-" + child)))
@@ -87,17 +87,9 @@ public final class Entries {
         return creative.categoryTaxonomy() != 1 || codes.stream().anyMatch(Entries::isIabCode) ? codes : List.of();
     }
 
-    /** Whether it could be a code of a taxonomy other than the first. Nearly all of those hold a digit. */
-    public static boolean isOtherCode(String category) {
-        return !isIabCode(category) && category.chars().anyMatch(c -> c >= '0' && c <= '9');
-    }
-
-    /** Whether its categories can be held against a list of the first taxonomy's codes, the only ones that show their parents. */
-    public static boolean hasOnlyIabCodes(Creative creative) {
-        List<String> codes = categoriesOf(creative);
-        return creative.categoryTaxonomy() == 1
-                && !codes.isEmpty()
-                && codes.stream().noneMatch(Entries::isOtherCode);
+    /** Nearly every code does, and few names do. */
+    static boolean hasDigit(String category) {
+        return category.chars().anyMatch(c -> c >= '0' && c <= '9');
     }
 
     public static boolean isIabCode(String category) {

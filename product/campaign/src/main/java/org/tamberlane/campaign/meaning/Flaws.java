@@ -65,13 +65,13 @@ public final class Flaws {
                 creative.domain(),
                 PropertyNames.targeted(creative.domain()).fault());
         checkList(path, "categories", creative.categories(), stated(Entries::categories));
-        if (!Entries.hasOnlyIabCodes(creative)) {
+        if (!Categories.areClear(creative)) {
             warn(
                     path + "categories",
                     String.join(", ", creative.categories()),
                     (Entries.categoriesOf(creative).isEmpty()
                                     ? "has no category code"
-                                    : "has codes other than those of taxonomy 1, such as IAB7-39")
+                                    : "has a code that is not in its category_taxonomy, as the IAB publishes it")
                             + ", so the creative does not bid where the request has bcat");
         }
         if (creative.appBundle() != null) {
@@ -99,21 +99,32 @@ public final class Flaws {
         for (int i = 0; i < entries.size(); i++) {
             String entry = entries.get(i);
             Reading reading = stated(Entries::categories).apply(entry);
-            if (Damage.ofEntry(entry) == null
-                    && reading.fault() == null
-                    && !reading.values().stream().allMatch(Entries::isIabCode)) {
+            if (reading.fault() != null || !cannotBeJudged(entry)) {
+                continue;
+            }
+            String field = path + "blocked_categories[" + i + "]";
+            if (Entries.hasDigit(entry)) {
                 warn(
-                        path + "blocked_categories[" + i + "]",
+                        field,
                         entry,
-                        reading.values().stream().anyMatch(Entries::isOtherCode)
-                                ? "is not a code of taxonomy 1, so the campaign does not bid where the request states a category"
-                                : "is not a code such as IAB7-39, so it blocks nothing");
+                        "is no IAB category, so the campaign does not bid where the request states a category");
+            } else {
+                add(field, entry, "is no code or name of an IAB category; write a code such as IAB7-39");
             }
         }
     }
 
     private void checkMedia(String path, Creative.Media media) {
         checkMarkup(path + "markup", media.markup());
+        int protocol = Protocols.needed(media);
+        if (protocol != media.protocol()) {
+            warn(
+                    path + "protocol",
+                    Integer.toString(media.protocol()),
+                    "is not that of the markup, so the creative bids only where "
+                            + (protocol == Protocols.UNKNOWN ? "any protocol" : "protocol " + protocol)
+                            + " is allowed");
+        }
         Durations durations = Durations.of(media);
         if (durations.shortestSeconds() != durations.longestSeconds()) {
             warn(
@@ -182,14 +193,12 @@ public final class Flaws {
         };
     }
 
-    /** Whether it blocks a code that can't be compared with the first taxonomy's. A damaged entry is no code. */
-    public static boolean blocksOtherCodes(Targeting targeting) {
-        return targeting.blockedCategories().stream()
-                .filter(entry -> !Entries.isIabCode(entry)
-                        && Damage.ofEntry(entry) == null
-                        && Damage.ofPlaceholder(entry) == null)
-                .flatMap(entry -> Entries.categories(entry).values().stream())
-                .anyMatch(Entries::isOtherCode);
+    /** Whether an entry of {@code blocked_categories} could mean any category. A damaged one means none. */
+    public static boolean cannotBeJudged(String entry) {
+        return Categories.of(entry).stream().noneMatch(Category::isLinked)
+                && Damage.ofEntry(entry) == null
+                && Damage.ofPlaceholder(entry) == null
+                && !Entries.categories(entry).values().isEmpty();
     }
 
     /** An id may hold any character, so it can't be split. */

@@ -12,6 +12,7 @@ public final class PropertyNames {
     private static final int MAX_COPIES = 3;
 
     private static final Pattern SEPARATORS = Pattern.compile("[\\h\\v,;|、]+");
+    private static final Pattern BREAKS = Pattern.compile("[\\t\\n\\r]");
     private static final Pattern WORD = Pattern.compile("[a-z_-]+");
     private static final Pattern PART_OF_URL = Pattern.compile("[/:?#*]");
     private static final String NO_NAME = "is not a domain or an app bundle";
@@ -37,6 +38,9 @@ public final class PropertyNames {
      * copy hides it. Text that is no address is read as an entry of a block list.
      */
     public static List<String> hostsOfPage(String page) {
+        if (page.length() >= MAX_ADDRESS_LENGTH && isCutShort(page)) {
+            return List.of("");
+        }
         Address address = parseStart(page);
         if (address.name().isEmpty()) {
             return blocked(page).values().stream()
@@ -45,6 +49,10 @@ public final class PropertyNames {
         }
         List<String> hosts = new ArrayList<>(2);
         hosts.add(address.name());
+        if (page.indexOf('@') >= 0 && !Address.hasScheme(page.strip())) { // which may be encoded in part or not at all
+            String host = host("//" + page.strip());
+            hosts.add(host.isEmpty() ? address.name() : host);
+        }
         addOriginals(address, true, hosts);
         return hosts;
     }
@@ -119,7 +127,19 @@ public final class PropertyNames {
 
     private static Address parseStart(String address) {
         String start = address.substring(0, Math.min(address.length(), MAX_ADDRESS_LENGTH));
-        return Address.parse(isOneTidyWord(start) ? start : tidy(start).strip());
+        return Address.parse(
+                isOneTidyWord(start) ? start : tidy(asBrowsersRead(start)).strip());
+    }
+
+    /** They pass over tabs and line breaks in a URL. */
+    private static String asBrowsersRead(String address) {
+        String url = address.strip();
+        return Address.hasScheme(url) ? Address.withoutUser(BREAKS.matcher(url).replaceAll("")) : url;
+    }
+
+    private static boolean isCutShort(String page) {
+        String start = page.substring(0, MAX_ADDRESS_LENGTH).strip();
+        return Address.hasScheme(start) && Address.endsInAuthority(start);
     }
 
     /** Nearly all entries are, and a campaign may have 100,000. */

@@ -2,6 +2,7 @@ package org.tamberlane.node.config;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
+ * @param categoryMap the public categories that each of its own codes stands for
  */
 public record ExchangeConfig(
         String name,
@@ -26,7 +28,8 @@ public record ExchangeConfig(
         @Nullable String bidExt,
         String priceMacro,
         PriceUnit priceUnit,
-        @Nullable PriceEncryption priceEncryption) {
+        @Nullable PriceEncryption priceEncryption,
+        Map<String, List<String>> categoryMap) {
 
     /** What the number that replaces the price macro means. */
     public enum PriceUnit {

@@ -1,6 +1,9 @@
 package org.tamberlane.node.config;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.tamberlane.node.config.ExchangeConfig.PriceEncryption;
 import org.tamberlane.node.config.ExchangeConfig.PriceUnit;
 
@@ -24,7 +27,8 @@ final class ExchangeReader {
                 "bid_ext",
                 "price_macro",
                 "price_unit",
-                "price_encryption");
+                "price_encryption",
+                "category_map");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
         exchange.get("network_allowance")
@@ -50,7 +54,17 @@ final class ExchangeReader {
                                 "${AUCTION_PRICE}",
                                 s -> s.matching("[!-~&&[^\"\\\\&#]]{1,64}", "a macro such as ${AUCTION_PRICE}")),
                 exchange.get("price_unit").or(PriceUnit.CPM, s -> s.choice(PriceUnit.class)),
-                encryption);
+                encryption,
+                exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap));
+    }
+
+    private static Map<String, List<String>> categoryMap(Setting map) {
+        Map<String, List<String>> categories = new HashMap<>();
+        for (String code : map.keys()) {
+            Setting mapped = map.get(code);
+            categories.put(code, mapped.value().isArray() ? mapped.list(Setting::text) : List.of(mapped.text()));
+        }
+        return categories;
     }
 
     private static String jsonObject(Setting setting) {

@@ -1,0 +1,43 @@
+package org.tamberlane.campaign.meaning;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tamberlane.campaign.Creative;
+
+/** The protocol that a player needs for a video or audio spot, by its {@code protocol} and by its VAST. */
+public final class Protocols {
+    /** For a version of VAST that OpenRTB has no code for, and so no player lists. */
+    public static final int UNKNOWN = 0;
+
+    private static final List<String> VERSIONS = List.of("1.0", "2.0", "3.0", "4.0", "4.1", "4.2", "4.3");
+
+    // OpenRTB's codes for those versions.
+    private static final List<Integer> INLINE = List.of(1, 2, 3, 7, 11, 13, 15);
+    private static final List<Integer> WRAPPED = List.of(4, 5, 6, 8, 12, 14, 16);
+
+    private static final Pattern VERSION =
+            Pattern.compile("(?i)<(?:\\w++:)?VAST\\s(?:[^<>]*?\\s)??version\\s*+=\\s*+[\"']\\s*+(\\d++)(\\.\\d++)?");
+    private static final Pattern WRAPPER = Pattern.compile("(?i)<(?:\\w++:)?Wrapper[\\s>]");
+
+    private Protocols() {}
+
+    /** The declared one, unless the markup is of a later version or is a wrapper. */
+    public static int needed(Creative.Media media) {
+        int declared = Math.max(INLINE.indexOf(media.protocol()), WRAPPED.indexOf(media.protocol()));
+        int version = declared;
+        for (Matcher stated = VERSION.matcher(media.markup()); stated.find(); ) {
+            int each = VERSIONS.indexOf(stated.group(1) + (stated.group(2) == null ? ".0" : stated.group(2)));
+            if (each < 0) {
+                return UNKNOWN;
+            }
+            version = Math.max(version, each);
+        }
+        if (version < 0) {
+            return media.protocol();
+        }
+        boolean wrapped = WRAPPED.contains(media.protocol())
+                || WRAPPER.matcher(media.markup()).find();
+        return (wrapped ? WRAPPED : INLINE).get(version);
+    }
+}
