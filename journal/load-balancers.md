@@ -43,7 +43,28 @@ HAProxy can do both in its configuration. A check that runs every 3 ms moves a v
 with that, so after a pause it lags for about half as long again while the backlog is read. Setting it straight to the clock would be wrong, as the check may run before the sockets are read.
 The bidder returns each bid's deadline on the balancer's clock, and HAProxy turns a late one into 204. The first version passed every late bid, because `res.hdr_val` reads only 32 bits.
 
-Stock nginx has no timers or comparisons to do this with. Its Lua module has, but a file that needs it would not load on most installations.
+Stock nginx has no timers or comparisons to do this with, and for a round its pauses stood among the known failures. We looked again for a way without a module. `$msec` is read after the pause,
+`$tcpinfo_*` leaves out the time of the last data, and a gap between one worker's stamps looks the same whether it was paused or idle. A `map` can compare two numbers with a regular expression, but
+nothing can then change the status. So the file now needs the Lua module, and does as HAProxy's does. Debian's njs is 0.7.9, which has no periodic timer. `LoadBalancerTest` pauses both programs.
+
+## Senders that leave
+
+Forty senders each connect with TLS, send a win and close without reading. The table has the wins that reached a stand-in for the bidder, and was the same to within two for HAProxy 2.6.12 and 3.4.7.
+
+| HAProxy, TLS 1.3 | Wins |
+|---|---|
+| As it was | 0 or 1 |
+| `no option abortonclose`; `no-tls-tickets`; that with `tune.ssl.cachesize 0`; `allow-0rtt` | 0 to 2 each. Without stateless tickets OpenSSL sends stateful ones |
+| `setenv OPENSSL_CONF` in the file | 0 or 1, since OpenSSL has started by then |
+| **`NumTickets = 0`, in a file that the environment's `OPENSSL_CONF` names** | 40 |
+| **`ssl-max-ver TLSv1.2`** | 40 |
+
+HAProxy's source never sets the number of tickets. A cure that needs a second file and a variable would be missed, so the file checks the variable and offers only TLS 1.2 without it. nginx passed on
+all 40 with its tickets, and even from senders that reset the connection on purpose. HAProxy passes on few of those, and we found no setting for it. Neither passes on all of five pipelined wins once
+their sender has gone.
+
+From 3.3 HAProxy also drops a request whose sender has closed while it waits for a bidder, unless it has `no option abortonclose`. And without `option http-buffer-request`, 2.6 closed the connection
+after its own 204 if the body was 20 ms late. `HastySendersTest` has all three cases for both programs, and `-Dhaproxy=PROGRAM` runs it on another version.
 
 ## Ordinary traffic that became errors
 

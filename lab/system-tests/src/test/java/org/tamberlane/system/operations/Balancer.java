@@ -9,53 +9,84 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.tamberlane.command.ClusterFile.Node;
 import org.tamberlane.system.TestCluster;
 
 /** HAProxy or nginx on loopback, from the file in {@code deploy/} with only its addresses and folders changed. */
 final class Balancer implements AutoCloseable {
-    private static final Path HAPROXY = Path.of("/usr/sbin/haproxy");
+    /** How clients reach it. With TLS, the folder must hold {@code region.pem}, a certificate and its key. */
+    enum Front {
+        PLAIN,
+        TLS,
+        /** HAProxy with the shipped OpenSSL settings. */
+        TLS_WITHOUT_TICKETS
+    }
+
+    record Bidder(int bidPort, int healthPort) {
+        static Bidder of(Node node) {
+            return new Bidder(
+                    URI.create(node.bidUrls().get("default")).getPort(),
+                    URI.create(node.url()).getPort());
+        }
+    }
+
+    /** {@code -Dhaproxy=PROGRAM} tries another version. */
+    private static final Path HAPROXY = Path.of(System.getProperty("haproxy", "/usr/sbin/haproxy"));
+
     private static final Path NGINX = Path.of("/usr/sbin/nginx");
-    private static final Path SHIPPED = Path.of("../../deploy/load-balancer");
+    private static final Path NGINX_LUA = Path.of("/usr/share/nginx/modules/ngx_http_lua_module.so");
+    private static final Path SHIPPED = Path.of("../../deploy/load-balancer").toAbsolutePath();
+    private static final List<String> HOSTS =
+            List.of("bidder-1.us-east.example.com", "bidder-2.us-east.example.com", "bidder-1.us-west.example.com");
 
     private final String name;
     private final int port;
     private final Process process;
 
-    private Balancer(String name, int port, Path dir, String... command) throws Exception {
+    private Balancer(String name, int port, Path dir, ProcessBuilder command) throws Exception {
         this.name = name;
         this.port = port;
-        this.process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        this.process = command.redirectErrorStream(true)
                 .redirectOutput(dir.resolve(name + ".log").toFile())
                 .start();
         TestCluster.await(name + " to listen; see its log in " + dir, Duration.ofSeconds(20), () -> isListening(port));
     }
 
     static boolean areInstalled() {
-        return Files.isExecutable(HAPROXY) && Files.isExecutable(NGINX);
+        return Files.isExecutable(HAPROXY) && Files.isExecutable(NGINX) && Files.exists(NGINX_LUA);
     }
 
-    static Balancer haproxy(Path dir, Map<String, Node> bidderByHost) throws Exception {
+    /** @param bidders two of this region, and one of another */
+    static Balancer haproxy(Path dir, List<Bidder> bidders, Front front) throws Exception {
         int port = freePort();
-        String text = addressed("haproxy.cfg", bidderByHost).replace("bind :8080", "bind 127.0.0.1:" + port);
+        String tls = front == Front.PLAIN ? "" : " ssl crt " + dir.resolve("region.pem");
+        String text = addressed("haproxy.cfg", bidders)
+                .replace("bind :8080", "bind 127.0.0.1:" + port + tls)
+                .replace("/etc/haproxy", SHIPPED.toString());
         Path file = Files.writeString(dir.resolve("haproxy.cfg"), text);
-        return new Balancer("haproxy", port, dir, HAPROXY.toString(), "-db", "-f", file.toString());
+        var command = new ProcessBuilder(HAPROXY.toString(), "-db", "-f", file.toString());
+        if (front == Front.TLS_WITHOUT_TICKETS) {
+            command.environment().put("OPENSSL_CONF", SHIPPED + "/no-tickets.cnf");
+        }
+        return new Balancer("haproxy", port, dir, command);
     }
 
-    static Balancer nginx(Path dir, Map<String, Node> bidderByHost) throws Exception {
+    static Balancer nginx(Path dir, List<Bidder> bidders, Front front) throws Exception {
         int port = freePort();
         List<String> folders = Stream.of("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
                 .map(kind -> kind + "_temp_path " + dir.resolve("nginx-temp") + ";")
                 .toList();
-        String text = addressed("nginx.conf", bidderByHost)
+        String tls = "ssl_protocols TLSv1.2 TLSv1.3; ssl_certificate %1$s; ssl_certificate_key %1$s; listen 8080 ssl"
+                .formatted(dir.resolve("region.pem"));
+        String text = addressed("nginx.conf", bidders)
+                .replace("listen 8080", front == Front.PLAIN ? "listen 8080" : tls)
                 .replace("listen 8080", "listen 127.0.0.1:" + port)
                 .replace("\nhttp {", "\nhttp { " + String.join(" ", folders));
         Path file = Files.writeString(dir.resolve("nginx.conf"), text);
         String foreground = "daemon off; master_process off; pid " + dir.resolve("nginx.pid") + ";";
-        return new Balancer("nginx", port, dir, NGINX.toString(), "-c", file.toString(), "-g", foreground);
+        return new Balancer(
+                "nginx", port, dir, new ProcessBuilder(NGINX.toString(), "-c", file.toString(), "-g", foreground));
     }
 
     /** A bidder's URL, by way of this balancer. */
@@ -94,13 +125,14 @@ final class Balancer implements AutoCloseable {
         }
     }
 
-    private static String addressed(String file, Map<String, Node> bidderByHost) throws IOException {
+    private static String addressed(String file, List<Bidder> bidders) throws IOException {
         String text = Files.readString(SHIPPED.resolve(file));
-        for (Map.Entry<String, Node> bidder : bidderByHost.entrySet()) {
-            String bids = URI.create(bidder.getValue().bidUrls().get("default")).getAuthority();
-            int health = URI.create(bidder.getValue().url()).getPort();
-            text = text.replace(bidder.getKey() + ":9103 check port 9003", bids + " check port " + health)
-                    .replace(bidder.getKey() + ":9103", bids);
+        for (int i = 0; i < HOSTS.size(); i++) {
+            String bids = "127.0.0.1:" + bidders.get(i).bidPort();
+            text = text.replace(
+                            HOSTS.get(i) + ":9103 check port 9003",
+                            bids + " check port " + bidders.get(i).healthPort())
+                    .replace(HOSTS.get(i) + ":9103", bids);
         }
         if (text.contains("example.com")) {
             throw new AssertionError(file + " names a host that the test has no bidder for");
@@ -108,7 +140,7 @@ final class Balancer implements AutoCloseable {
         return text;
     }
 
-    private static int freePort() throws IOException {
+    static int freePort() throws IOException {
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return free.getLocalPort();
         }

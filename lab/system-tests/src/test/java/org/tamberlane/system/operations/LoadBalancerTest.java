@@ -11,7 +11,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +21,7 @@ import org.tamberlane.command.ClusterFile.Node;
 import org.tamberlane.exchange.campaigns.AdminClient;
 import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
+import org.tamberlane.system.operations.Balancer.Front;
 
 /** The shipped configurations, in the real programs, before an exchange that sends each notice only once. */
 class LoadBalancerTest {
@@ -42,23 +42,22 @@ class LoadBalancerTest {
 
     @Test
     void noWinIsLostAndNoBidRequestFailsInAnyOutage() throws Exception {
-        assumeTrue(Balancer.areInstalled(), "needs haproxy and nginx");
+        assumeTrue(Balancer.areInstalled(), "needs haproxy, and nginx with Lua");
         var spec = TestCluster.spec().regions(3).bidders(1).winWindow(Duration.ofMinutes(5));
         try (TestCluster cluster = TestCluster.up("load-balancer", spec)) {
             nodes = cluster.nodes();
             List<Node> bidders = nodes.file().withRole("bidder");
             local = bidders.subList(0, 2);
-            Map<String, Node> bidderByHost = Map.of(
-                    "bidder-1.us-east.example.com", bidders.get(0),
-                    "bidder-2.us-east.example.com", bidders.get(1),
-                    "bidder-1.us-west.example.com", bidders.get(2));
+            List<Balancer.Bidder> behind =
+                    bidders.stream().map(Balancer.Bidder::of).toList();
             AdminClient.of(nodes.file()).write("POST", "/v1/campaigns", CAMPAIGN);
-            try (Balancer haproxy = Balancer.haproxy(nodes.dir(), bidderByHost);
-                    Balancer nginx = Balancer.nginx(nodes.dir(), bidderByHost)) {
+            try (Balancer haproxy = Balancer.haproxy(nodes.dir(), behind, Front.PLAIN);
+                    Balancer nginx = Balancer.nginx(nodes.dir(), behind, Front.PLAIN)) {
                 balancers = List.of(haproxy, nginx);
                 takesOrdinaryTraffic();
                 countsTheTimeThatARequestTakesToArrive();
-                withHaproxyPaused(haproxy);
+                withTheBalancerPaused(haproxy);
+                withTheBalancerPaused(nginx);
                 withABidderFrozenAndKilled();
                 withNoLedgerMajority();
                 withOneRegionCutOff();
@@ -115,26 +114,26 @@ class LoadBalancerTest {
         }
     }
 
-    /** First a request waits unread, and then a bid does. nginx can see neither. */
-    private void withHaproxyPaused(Balancer haproxy) throws Exception {
-        haproxy.signal("STOP");
-        try (Socket socket = send(haproxy.connect(), bidRequest(HURRIED))) {
+    /** First a request waits unread, and then a bid does. */
+    private void withTheBalancerPaused(Balancer balancer) throws Exception {
+        balancer.signal("STOP");
+        try (Socket socket = send(balancer.connect(), bidRequest(HURRIED))) {
             Thread.sleep(2 * HURRIED_MILLIS);
-            haproxy.signal("CONT");
-            assertThat(statusOf(socket)).isEqualTo(204);
+            balancer.signal("CONT");
+            assertThat(statusOf(socket)).as("%s", balancer).isEqualTo(204);
         }
-        Http.awaitBid(bidUrl(haproxy), HURRIED);
+        Http.awaitBid(bidUrl(balancer), HURRIED);
 
         local.forEach(bidder -> nodes.pause(bidder.name()));
-        try (Socket socket = send(haproxy.connect(), bidRequest(REQUEST))) {
+        try (Socket socket = send(balancer.connect(), bidRequest(REQUEST))) {
             Thread.sleep(50);
-            haproxy.signal("STOP");
+            balancer.signal("STOP");
             local.forEach(bidder -> nodes.resume(bidder.name()));
             Thread.sleep(1_200);
-            haproxy.signal("CONT");
-            assertThat(statusOf(socket)).isEqualTo(204);
+            balancer.signal("CONT");
+            assertThat(statusOf(socket)).as("%s", balancer).isEqualTo(204);
         }
-        Http.awaitBid(bidUrl(haproxy), HURRIED);
+        Http.awaitBid(bidUrl(balancer), HURRIED);
     }
 
     /** A balancer may repeat the requests that the dead bidder held, but they are too old for a bid. */
