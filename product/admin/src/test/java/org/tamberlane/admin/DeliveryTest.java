@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
@@ -48,6 +50,20 @@ class DeliveryTest extends ApiTest {
         api.patch("a", patch).expect(200);
         assertThat(funnel().findValuesAsText("code")).containsExactly(code);
         assertThat(funnel().get("summary")).isEqualTo(funnel().at("/problems/0/detail"));
+    }
+
+    @Test
+    void trafficThatWouldBeShownPastTheEndIsNamedAndEndsThePlan() {
+        api.patch("a", "{\"end_time\": \"%s\"}".formatted(START.plusSeconds(900)));
+        int day = (int) (START.getEpochSecond() / 86_400);
+        api.commit(new Command.MarkPlan(0, day, new PlanMark(START.toEpochMilli(), 0, 0, 0, 0, 300)));
+        api.setWallTime(START.plusSeconds(599));
+        assertThat(funnel().get("problems")).isEmpty();
+        api.setWallTime(START.plusSeconds(601));
+        match(0, 0, 50);
+        assertThat(funnel().findValuesAsText("code")).containsExactly("shown_too_late");
+        assertThat(funnel().get("summary").asText()).contains("300 s").doesNotContain("pacing");
+        assertThat(api.get("/v1/campaigns/a/money").text("planned")).isEqualTo("100.00");
     }
 
     @Test

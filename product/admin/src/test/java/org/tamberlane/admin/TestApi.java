@@ -167,6 +167,10 @@ final class TestApi implements AutoCloseable {
                 new StatusFrame(List.of(), List.of(new Matches(shards.indexOf(shard), number, bid, outbid, unfunded))));
     }
 
+    void commit(Command command) {
+        shards.forEach(shard -> shard.commit(command));
+    }
+
     void setWallTime(Instant time) {
         shards.forEach(shard -> shard.commit(new Command.WallTime("ledger", time.toEpochMilli(), List.of("ledger"))));
     }

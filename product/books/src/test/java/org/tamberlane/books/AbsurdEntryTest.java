@@ -135,7 +135,7 @@ class AbsurdEntryTest {
                 new Command.Renew("broker", renewal, List.of(new Allotment(0, 1, 8 * Story.DOLLAR, Long.MAX_VALUE))),
                 new Command.MarkScarce(0, 1, true),
                 new Command.SetStanding(0, 1, 12),
-                new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5)),
+                new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5, 6)),
                 new Command.Recall(0, 1),
                 new Command.Keep(claims),
                 new Command.Edit("admin", List.of(new CampaignWrite(IN_TOKYO, -1))),

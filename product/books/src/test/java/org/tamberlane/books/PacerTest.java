@@ -43,7 +43,7 @@ class PacerTest {
 
     @Test
     void onlyTodaysMarkIsKeptAndItOutlivesASnapshot() throws IOException {
-        var mark = new PlanMark(1, 2, 3, 4, 5);
+        var mark = new PlanMark(1, 2, 3, 4, 5, 6);
         story.apply(new Command.MarkPlan(0, story.book().today().epochDay() - 1, mark));
         assertThat(story.book().today().planMark()).as("yesterday's").isNull();
         story.apply(new Command.MarkPlan(0, story.book().today().epochDay(), mark));

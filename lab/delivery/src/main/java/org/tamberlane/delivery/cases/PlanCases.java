@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.json.Json;
@@ -179,6 +180,46 @@ final class PlanCases {
             market.write(List.of(line));
         }
         followStraightLines(market, 180, List.of(0, 0), 1_500, figures);
+    }
+
+    /**
+     * $5 campaigns with a quarter of an hour left before midnight, on traffic that may be shown five minutes after the
+     * bid. No bid is allowed if that is past the campaign's end or its hour. The leader changes on the way.
+     */
+    static void shownLater(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), "2027-03-01T23:45:00Z", size.seed());
+        Instant midnight = Instant.parse("2027-03-02T00:00:00Z");
+        List<Line> lines = Stream.of(
+                        "flight",
+                        "even",
+                        "even, ending just after midnight",
+                        "even, in its last hour",
+                        "flight, 95% of its traffic",
+                        "flight, half of its traffic")
+                .map(name -> winner(name, 5, 250, 40))
+                .toList();
+        for (Line line : lines) {
+            line.end = midnight;
+            line.delayedShare = 1;
+            line.delaySeconds = 300;
+            if (line.kind.startsWith("flight")) {
+                line.pacing = Campaign.Pacing.FLIGHT;
+                line.totalNanoUsd = line.budgetNanoUsd;
+            }
+        }
+        lines.get(2).end = midnight.plusSeconds(60);
+        lines.get(3).end = midnight.plusSeconds(86_400);
+        lines.get(3).hourOfWeek = 23;
+        lines.get(4).delayedShare = 0.95;
+        lines.get(5).delayedShare = 0.5;
+        market.write(lines);
+        market.run(300_000);
+        lines.forEach(line ->
+                figures.putPercent("spent after five minutes, " + line.kind, line.spendNanoUsd, line.budgetNanoUsd));
+        market.changeLeader();
+        market.run(midnight.toEpochMilli() - 1_000 - market.world.wallMillis());
+        lines.forEach(
+                line -> figures.putPercent("budget delivered, " + line.kind, line.spendNanoUsd, line.budgetNanoUsd));
     }
 
     private static void followStraightLines(

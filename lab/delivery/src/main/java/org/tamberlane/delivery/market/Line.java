@@ -28,6 +28,14 @@ public final class Line {
 
     public double meanNoticeMillis = 2_500;
 
+    /** This share of its matches may be shown {@link #delaySeconds} after the bid, and the rest at once. */
+    public double delayedShare;
+
+    public int delaySeconds;
+
+    /** The only hour of the week in which it may be shown, or -1 for all. */
+    public int hourOfWeek = -1;
+
     /** The only region in which it matches, or -1 for all. */
     public int region = -1;
 
@@ -63,10 +71,16 @@ public final class Line {
         return number;
     }
 
+    /** Whether an ad may be shown at this wall time, in UTC. */
+    boolean mayShowAt(long wallMillis) {
+        return wallMillis < end.toEpochMilli() && (hourOfWeek < 0 || (wallMillis / 3_600_000 + 72) % 168 == hourOfWeek);
+    }
+
     Campaign toCampaign() {
         return CampaignJson.parse("""
                 {"id": "%s", "advertiser": "a", "status": "%s", "pacing": "%s", "time_zone": "%s",
                  "daily_budget": "%s", "total_budget": "%s", "end_time": "%s", "bid_cpm": "%s",
+                 "targeting": {"hours_of_week": [%s]},
                  "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "a.example"}]}
                 """.formatted(
                         id,
@@ -76,6 +90,7 @@ public final class Line {
                         BigDecimal.valueOf(budgetNanoUsd, 9).toPlainString(),
                         BigDecimal.valueOf(totalNanoUsd, 9).toPlainString(),
                         end,
-                        BigDecimal.valueOf(priceNanoUsd, 6).toPlainString()));
+                        BigDecimal.valueOf(priceNanoUsd, 6).toPlainString(),
+                        hourOfWeek < 0 ? "" : hourOfWeek));
     }
 }

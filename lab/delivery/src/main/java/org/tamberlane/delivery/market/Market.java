@@ -172,6 +172,12 @@ public final class Market {
 
     /** Offers one match now, beside those that come at random. */
     public void match(Line line, BidderNode bidder) {
+        int delaySeconds = line.delayedShare > 0 && random.nextDouble() < line.delayedShare ? line.delaySeconds : 0;
+        if (line.delayedShare > 0
+                && !(line.mayShowAt(world.wallMillis())
+                        && line.mayShowAt(world.wallMillis() + 1_000L * delaySeconds))) {
+            return;
+        }
         boolean wins = random.nextDouble() < line.winShare;
         long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * line.meanNoticeMillis)) : 0;
         long cost = wins ? Math.round((double) line.priceNanoUsd * line.priceShare) : 0;
@@ -183,7 +189,7 @@ public final class Market {
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
         }
-        Bid bid = bidder.bid(line.id);
+        Bid bid = bidder.bid(line.id, delaySeconds);
         if (bid != null) {
             line.bids++;
             // Just after an edit, a bid may still have the old price.

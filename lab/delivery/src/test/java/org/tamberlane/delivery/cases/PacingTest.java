@@ -85,6 +85,15 @@ class PacingTest {
     }
 
     @Test
+    void aPlanEndsWhenItsTrafficAllowsNoMoreBids() {
+        Figures figures = Case.SHOWN_LATER.run(SIZE);
+        assertThat(named(figures, "budget delivered")).hasSize(6).allMatch(percent -> percent >= 98);
+        assertThat(named(figures, "spent after five minutes"))
+                .hasSize(6)
+                .allMatch(percent -> percent >= 33 && percent <= 55);
+    }
+
+    @Test
     void cheapWinsWithPromptNoticesFollowAStraightLine() {
         assertThat(Case.CHEAP_WINS.run(SIZE).byName())
                 .hasEntrySatisfying(

@@ -45,11 +45,16 @@ public record DeliveryRoutes(
         Campaign campaign = call.unpack(situation.packed());
         List<NodeReport> bidders = board.liveBidders();
         var diagnosis = new Diagnosis(situation, campaign, fleet.get(), bidders);
+        BiddingHours hours = hours(situation);
+        Funnels.Lately lately = funnels.lately(funnel);
+        if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {
+            diagnosis.checkDelay(situation, hours);
+        }
         var around = new Verdict.Fleet(
                 view.get().regions(List.of(situation.stops())),
                 diagnosis.stoppedExchanges(),
                 bidders.stream().map(NodeReport::traffic).reduce(Traffic.NONE, Traffic::plus));
-        Verdict verdict = Verdict.of(diagnosis.obstacles(), funnels.lately(funnel), around);
+        Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around);
         ObjectNode json =
                 heading(situation).put("state", Json.name(verdict.state())).put("summary", verdict.summary());
         ArrayNode problems = json.putArray("problems");
@@ -57,7 +62,7 @@ public record DeliveryRoutes(
                 .obstacles()
                 .forEach(each -> problems.addObject().put("code", each.code()).put("detail", each.detail()));
         json.set("warnings", CampaignView.warnings(Flaws.of(campaign)));
-        Shortfall.of(situation, hours(situation)).ifPresent(shortfall -> shortfall.writeTo(json));
+        Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
         json.put("time_zone_edition", situation.zoneEdition());
         long sinceMillis = Math.max(standing.dayStartMillis(), funnels.startMillis());
         List<String> unknown = around.regionsThatAre(FleetView.RegionState.UNKNOWN);
@@ -106,7 +111,8 @@ public record DeliveryRoutes(
     }
 
     private static BiddingHours hours(Situation situation) {
-        return new BiddingHours(HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed())));
+        return new BiddingHours(situation.delayed(
+                HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed()))));
     }
 
     private static ObjectNode heading(Situation situation) {

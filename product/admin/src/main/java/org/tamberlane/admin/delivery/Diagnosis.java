@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Offer;
@@ -54,6 +55,15 @@ final class Diagnosis {
     /** Those of its exchanges that the stop switch has stopped. */
     List<String> stoppedExchanges() {
         return stoppedExchanges;
+    }
+
+    /** For a campaign that has stopped bidding, with nothing else in its way. */
+    void checkDelay(Situation situation, BiddingHours hours) {
+        check(
+                obstacles.isEmpty() && situation.delaySeconds() > 0 && !hours.includes(situation.wallMillis()),
+                "shown_too_late",
+                "The ads on its traffic may be shown about %d s after the bid, which is now past its end or its hours."
+                        .formatted(situation.delaySeconds()));
     }
 
     private void checkSchedule(Campaign campaign, Instant now) {

@@ -1,5 +1,6 @@
 package org.tamberlane.admin.delivery;
 
+import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
@@ -42,6 +43,17 @@ record Situation(
     /** Without its targeting and creatives. */
     Campaign campaign() {
         return packed.outline();
+    }
+
+    /** How long after its recent bids their ads could be shown. */
+    int delaySeconds() {
+        return planMark == null ? 0 : planMark.delaySeconds();
+    }
+
+    /** The part of a schedule in which its traffic allows bids. */
+    BiddingHours.Schedule delayed(BiddingHours.Schedule schedule) {
+        Instant end = campaign().offer().endTime();
+        return schedule.delayedBy(delaySeconds(), end == null ? Long.MAX_VALUE : end.toEpochMilli());
     }
 
     long leasedNanoUsd() {

@@ -34,7 +34,7 @@ record Verdict(State state, String summary) {
     }
 
     /** A bid heard of longer ago than this is told in the past tense. */
-    private static final long PRESENT_SECONDS = 5;
+    static final long PRESENT_SECONDS = 5;
 
     /** The no-bids that came of comparing a request with the campaigns. */
     private static final Set<String> MATCHING_REASONS = Set.of("no_funded_match", "no_money", "format");

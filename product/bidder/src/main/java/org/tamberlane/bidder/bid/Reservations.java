@@ -169,6 +169,7 @@ final class Reservations implements Buyer<Listed> {
         if (permit.untilNanos() - sendByNanos < 0) {
             sendByNanos = permit.untilNanos();
         }
+        slice.noteDelay(bid.billingDelaySeconds());
         held = new Held(
                 slice,
                 campaign.slot(),
@@ -178,6 +179,7 @@ final class Reservations implements Buyer<Listed> {
                 bid.test(),
                 held);
         latest = describe(bid, permit, slice);
+
         return true;
     }
 

@@ -1,5 +1,6 @@
 package org.tamberlane.books.command;
 
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -11,9 +12,15 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param perSecondNanoUsd how fast that was rising
  * @param aheadNanoUsd how far ahead of that the campaign had run, less what it had since given back
  * @param firstBidMillis about when the day's bidding began, or zero if it had not
+ * @param delaySeconds how long after its recent bids their ads could be shown, which ends the plan that much sooner
  */
 public record PlanMark(
-        long wallMillis, long plannedNanoUsd, long perSecondNanoUsd, long aheadNanoUsd, long firstBidMillis) {
+        long wallMillis,
+        long plannedNanoUsd,
+        long perSecondNanoUsd,
+        long aheadNanoUsd,
+        long firstBidMillis,
+        int delaySeconds) {
     public double perMilli() {
         return (double) perSecondNanoUsd / 1_000;
     }
@@ -31,9 +38,13 @@ public record PlanMark(
     public static void write(WireWriter out, PlanMark mark) {
         out.number(mark.wallMillis).number(mark.plannedNanoUsd).number(mark.perSecondNanoUsd);
         out.number(mark.aheadNanoUsd).number(mark.firstBidMillis);
+        if (out.has(Format.SHOWING_DELAYS) && mark.delaySeconds > 0) {
+            out.number(mark.delaySeconds);
+        }
     }
 
     public static PlanMark read(WireReader in) {
-        return new PlanMark(in.amount(), in.amount(), in.amount(), in.amount(), in.amount());
+        return new PlanMark(
+                in.amount(), in.amount(), in.amount(), in.amount(), in.amount(), in.more() ? in.index() : 0);
     }
 }

@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -30,9 +31,20 @@ public final class BiddingHours {
      *
      * @param endMillis the end of today, or of the flight if that comes first
      * @param lastMillis the end of the time that the money is spread over, which is later only with {@code flight} pacing
+     * @param delayMillis a bid also needs the time this much later to lie in one of the hours
      */
     public record Schedule(
-            long startMillis, long endMillis, long lastMillis, ZoneRules zone, List<Integer> hoursOfWeek) {
+            long startMillis,
+            long endMillis,
+            long lastMillis,
+            ZoneRules zone,
+            List<Integer> hoursOfWeek,
+            long delayMillis) {
+        public Schedule(long startMillis, long endMillis, long lastMillis, ZoneRules zone, List<Integer> hoursOfWeek) {
+            this(startMillis, endMillis, lastMillis, zone, hoursOfWeek, 0);
+        }
+
+        /** For ads that are shown at once. */
         public static Schedule of(CampaignBook book) {
             return ofAllHours(book).inHoursOf(book.packed());
         }
@@ -54,9 +66,22 @@ public final class BiddingHours {
             return new Schedule(
                     startMillis, endMillis, lastMillis, zone, CampaignCodec.decodeHoursOfWeek(campaign.offer()));
         }
+
+        /** Leaves out the times at which an ad that may be shown so much later could miss the flight or its hours. */
+        public Schedule delayedBy(int seconds, long flightEndMillis) {
+            long lastBidMillis = flightEndMillis - 1_000L * seconds;
+            return new Schedule(
+                    startMillis,
+                    Math.min(endMillis, lastBidMillis),
+                    Math.min(lastMillis, lastBidMillis),
+                    zone,
+                    hoursOfWeek,
+                    hoursOfWeek.isEmpty() ? 0 : 1_000L * seconds);
+        }
     }
 
-    // At the start of each hour and at the end: the wall time, and the bidding time and the traffic until then.
+    // At the start of each span and at the end: the wall time, and the bidding time and the traffic until then. A span
+    // is an hour, or the part of one in which delayed ads fall in the same hour.
     private final double[] wallMillis;
     private final double[] biddingMillis;
     private final double[] traffic;
@@ -70,20 +95,39 @@ public final class BiddingHours {
         Arrays.setAll(byHourOfWeek, hour -> schedule.hoursOfWeek.isEmpty() ? TRAFFIC[hour % 24] : 0);
         schedule.hoursOfWeek.forEach(hour -> byHourOfWeek[hour] = TRAFFIC[hour % 24]);
         long endMillis = Math.max(schedule.startMillis + 1, schedule.endMillis);
-        int hours = (int) Math.ceilDiv(endMillis - schedule.startMillis, HOUR_MILLIS);
-        wallMillis = new double[hours + 1];
-        biddingMillis = new double[hours + 1];
-        traffic = new double[hours + 1];
+        long[] starts = LongStream.iterate(
+                        schedule.startMillis, start -> start < endMillis, start -> start + HOUR_MILLIS)
+                .flatMap(start -> LongStream.of(start, start + Math.floorMod(-schedule.delayMillis, HOUR_MILLIS)))
+                .filter(start -> start < endMillis)
+                .distinct()
+                .toArray();
+        wallMillis = new double[starts.length + 1];
+        biddingMillis = new double[starts.length + 1];
+        traffic = new double[starts.length + 1];
         wallMillis[0] = (double) schedule.startMillis;
-        for (int hour = 0; hour < hours; hour++) {
-            long start = schedule.startMillis + hour * HOUR_MILLIS;
-            double millis = (double) Math.min(HOUR_MILLIS, endMillis - start);
-            double perMilli = byHourOfWeek[hourOfWeek(start, schedule.zone)];
-            wallMillis[hour + 1] = wallMillis[hour] + millis;
-            biddingMillis[hour + 1] = biddingMillis[hour] + (perMilli > 0 ? millis : 0);
-            traffic[hour + 1] = traffic[hour] + perMilli * millis;
+        for (int span = 0; span < starts.length; span++) {
+            long start = starts[span];
+            double millis = (double) ((span + 1 < starts.length ? starts[span + 1] : endMillis) - start);
+            boolean mayShow = byHourOfWeek[hourOfWeek(start + schedule.delayMillis, schedule.zone)] > 0;
+            double perMilli = mayShow ? byHourOfWeek[hourOfWeek(start, schedule.zone)] : 0;
+            wallMillis[span + 1] = wallMillis[span] + millis;
+            biddingMillis[span + 1] = biddingMillis[span] + (perMilli > 0 ? millis : 0);
+            traffic[span + 1] = traffic[span] + perMilli * millis;
         }
-        laterTraffic = trafficOver(schedule.lastMillis - endMillis, hourOfWeek(endMillis, schedule.zone), byHourOfWeek);
+        laterTraffic = trafficOver(
+                schedule.lastMillis - endMillis,
+                hourOfWeek(endMillis, schedule.zone),
+                byHourOfWeek,
+                schedule.delayMillis);
+    }
+
+    public Schedule schedule() {
+        return schedule;
+    }
+
+    /** Whether the campaign may bid at a wall time of today. */
+    public boolean includes(long atMillis) {
+        return millisLeftAt(atMillis) > millisLeftAt(atMillis + 1);
     }
 
     /** How long the campaign may still bid today after a wall time. */
@@ -122,13 +166,17 @@ public final class BiddingHours {
     }
 
     /** Leaves out changes of the clocks, which move an hour at most. */
-    private static double trafficOver(long millis, int firstHour, double[] byHourOfWeek) {
+    private static double trafficOver(long millis, int firstHour, double[] byHourOfWeek, long delayMillis) {
         double sum = 0;
+        double spilling = (double) (delayMillis % HOUR_MILLIS) / HOUR_MILLIS;
         for (int hour = 0; hour < WEEK_HOURS && hour * HOUR_MILLIS < millis; hour++) {
             long left = millis - hour * HOUR_MILLIS;
             long weeks = left / (WEEK_HOURS * HOUR_MILLIS);
             long inThisHour = weeks * HOUR_MILLIS + Math.min(HOUR_MILLIS, left % (WEEK_HOURS * HOUR_MILLIS));
-            sum += byHourOfWeek[(firstHour + hour) % WEEK_HOURS] * (double) inThisHour;
+            int shown = (int) ((firstHour + hour + delayMillis / HOUR_MILLIS) % WEEK_HOURS);
+            double allowed = (byHourOfWeek[shown] > 0 ? 1 - spilling : 0)
+                    + (byHourOfWeek[(shown + 1) % WEEK_HOURS] > 0 ? spilling : 0);
+            sum += byHourOfWeek[(firstHour + hour) % WEEK_HOURS] * allowed * (double) inThisHour;
         }
         return sum;
     }

@@ -62,7 +62,7 @@ public record DayMoney(
     /** Stands in for the mark of a day that has none. Charges from before the opening show that bidding began long ago. */
     PlanMark opening() {
         return new PlanMark(
-                openedMillis, chargedWhenOpened, 0, 0, used == 0 ? 0 : chargedWhenOpened == 0 ? openedMillis : 1);
+                openedMillis, chargedWhenOpened, 0, 0, used == 0 ? 0 : chargedWhenOpened == 0 ? openedMillis : 1, 0);
     }
 
     private static long unwrapped(long runningTotal) {

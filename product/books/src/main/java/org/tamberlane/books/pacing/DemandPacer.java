@@ -72,6 +72,9 @@ public final class DemandPacer implements Pacer {
         for (Report report : renewal.reports()) {
             CampaignBook book = state.campaign(report.campaign());
             LedgerAccount account = lease.account(report.campaign(), report.generation());
+            if (book != null && report.usedNanoUsd() != (account == null ? 0 : account.usedNanoUsd)) {
+                throttles.hearDelay(book.number(), report.delaySeconds());
+            }
             long unmet = report.wantedNanoUsd() - (account == null ? 0 : account.grantedNanoUsd);
             if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
                 continue;

@@ -51,8 +51,11 @@ final class Throttle {
     /** The part of the plan that is only leased so far. */
     private final double unspent;
 
-    /** @param last the day's latest mark */
-    Throttle(DayMoney money, BiddingHours hours, @Nullable PlanMark last) {
+    /**
+     * @param last the day's latest mark
+     * @param delaySeconds for the new one
+     */
+    Throttle(DayMoney money, BiddingHours hours, @Nullable PlanMark last, int delaySeconds) {
         long now = Math.max(money.wallMillis(), money.openedMillis());
         PlanMark from = last != null ? last : markAtOpening(money, hours);
         long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
@@ -69,7 +72,8 @@ final class Throttle {
         double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
         lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
         double ahead = Math.max(ahead(from, now), (double) (money.charged() - planned));
-        mark = new PlanMark(now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis);
+        mark = new PlanMark(
+                now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis, delaySeconds);
         untilMillis = now + millis;
 
         double openMillis = hours.millisLeftAt(money.openedMillis());
@@ -172,6 +176,6 @@ final class Throttle {
         long risen = Plan.fromOpening(money, hours, null).plannedNanoUsd(now) - flat.plannedNanoUsd();
         long perSecond =
                 Math.round(1_000.0 * (double) Math.max(0, risen) / (double) Math.max(1, now - flat.wallMillis()));
-        return new PlanMark(flat.wallMillis(), flat.plannedNanoUsd(), perSecond, 0, flat.firstBidMillis());
+        return new PlanMark(flat.wallMillis(), flat.plannedNanoUsd(), perSecond, 0, flat.firstBidMillis(), 0);
     }
 }

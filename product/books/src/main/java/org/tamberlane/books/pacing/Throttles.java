@@ -1,5 +1,6 @@
 package org.tamberlane.books.pacing;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.escrow.lease.ShowingDelay;
 import org.tamberlane.escrow.wire.Format;
 
 /** Says how much each campaign may lease now, by its pacing, and has the books mark each plan. */
@@ -17,15 +19,23 @@ final class Throttles {
     private static final Throttle.Limit UNPACED = new Throttle.Limit(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
     /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
-    private record Latest(Throttle throttle, BiddingHours hours, int epochDay, long version) {}
+    private record Latest(
+            Throttle throttle, BiddingHours.Schedule undelayed, BiddingHours hours, int epochDay, long version) {}
 
     private final FleetSize fleet;
     private final Int2ObjectOpenHashMap<Latest> byCampaign = new Int2ObjectOpenHashMap<>();
     private final Map<BiddingHours.Schedule, BiddingHours> hoursBySchedule = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
+    private final Int2IntOpenHashMap delaySecondsByCampaign = new Int2IntOpenHashMap();
 
     Throttles(FleetSize fleet) {
         this.fleet = fleet;
+        delaySecondsByCampaign.defaultReturnValue(ShowingDelay.UNKNOWN);
+    }
+
+    /** Takes the {@link ShowingDelay} of a report that has new bids. */
+    void hearDelay(int campaign, int seconds) {
+        delaySecondsByCampaign.put(campaign, ShowingDelay.blend(delaySecondsByCampaign.get(campaign), seconds));
     }
 
     /** The limit to grant by. */
@@ -67,18 +77,30 @@ final class Throttles {
         if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
             return latest.throttle;
         }
-        BiddingHours hours = sameTerms
-                ? latest.hours
-                : hoursBySchedule.computeIfAbsent(BiddingHours.Schedule.of(book), BiddingHours::new);
         PlanMark last = sameDay ? latest.throttle.mark() : book.today().planMark();
-        var throttle = new Throttle(money, hours, last);
+        int delaySeconds = timeline.format() < Format.SHOWING_DELAYS
+                ? 0
+                : delaySecondsByCampaign.getOrDefault(book.number(), last == null ? 0 : last.delaySeconds());
+        BiddingHours.Schedule undelayed = sameTerms ? latest.undelayed : BiddingHours.Schedule.of(book);
+        BiddingHours.Schedule delayed =
+                undelayed.delayedBy(delaySeconds, book.terms().endMillis());
+        BiddingHours hours = sameTerms && delayed.equals(latest.hours.schedule()) ? latest.hours : hoursOf(delayed);
+        if (hours.millisLeftAt(money.wallMillis()) <= 0) {
+            // Its usual traffic allows no more bids, so what is left is for any that is shown sooner.
+            hours = hoursOf(undelayed);
+        }
+        var throttle = new Throttle(money, hours, last, delaySeconds);
         byCampaign.put(
                 book.number(),
-                new Latest(throttle, hours, epochDay, book.terms().version()));
+                new Latest(throttle, undelayed, hours, epochDay, book.terms().version()));
         if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
             commands.add(new Command.MarkPlan(book.number(), epochDay, throttle.mark()));
         }
         return throttle;
+    }
+
+    private BiddingHours hoursOf(BiddingHours.Schedule schedule) {
+        return hoursBySchedule.computeIfAbsent(schedule, BiddingHours::new);
     }
 
     /** Campaigns that start a day together share their hours. This lets go of those that nobody uses any more. */

@@ -260,7 +260,8 @@ public final class LedgerAccount extends Account {
                         bookedWantedNanoUsd,
                         bookedUrgent,
                         0,
-                        bookedForfeitedNanoUsd),
+                        bookedForfeitedNanoUsd,
+                        0),
                 Parts::writeReport);
         out.number(day.epochDay()).number(lease.id()).number(grantedNanoUsd);
         out.number(unresolvedInClosedPeriodsNanoUsd)

@@ -30,6 +30,9 @@ public class Account {
     /** Whether requests are waiting for what is wanted. Short money goes to urgent accounts first. */
     public boolean urgent;
 
+    /** See {@link ShowingDelay}. */
+    public int delaySeconds = ShowingDelay.UNKNOWN;
+
     /** Kept by {@link Changes}. */
     long firstSentIn = Changes.ACKNOWLEDGED;
 

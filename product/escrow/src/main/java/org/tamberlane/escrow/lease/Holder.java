@@ -126,7 +126,8 @@ public abstract class Holder<A extends HeldAccount> {
                         each.wantedNanoUsd,
                         each.urgent,
                         each.usedStampMillis,
-                        each.forfeitedNanoUsd));
+                        each.forfeitedNanoUsd,
+                        Math.max(0, each.delaySeconds)));
         if (changed.size() > LARGE_RENEWAL || lastReply == 0 || listingsLeftOver) {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);

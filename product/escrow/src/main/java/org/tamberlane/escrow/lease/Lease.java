@@ -188,6 +188,7 @@ public final class Lease<A extends Account> {
                 || report.wantedNanoUsd() != account.wantedNanoUsd
                 || report.urgent() != account.urgent) {
             account.urgent = report.urgent();
+            account.delaySeconds = report.delaySeconds();
             account.forfeitedNanoUsd = report.forfeitedNanoUsd();
             account.usedStampMillis = Math.min(report.usedStampMillis(), newestStampMillis);
             update(account, used, returned, report.wantedNanoUsd(), grantor);

@@ -7,6 +7,7 @@ package org.tamberlane.escrow.message;
  * @param urgent requests are waiting for that money, which otherwise would only stand ready
  * @param usedStampMillis the newest stamp under which any of the used money may have been spent
  * @param forfeitedNanoUsd the part of the used money that a dead bidder was holding, which is no evidence of bids
+ * @param delaySeconds about how long after its recent bids their ads may be shown, for the pacer
  */
 public record Report(
         int campaign,
@@ -16,8 +17,9 @@ public record Report(
         long wantedNanoUsd,
         boolean urgent,
         long usedStampMillis,
-        long forfeitedNanoUsd) {
-    /** With nothing forfeited. */
+        long forfeitedNanoUsd,
+        int delaySeconds) {
+    /** With nothing forfeited, and no delay. */
     public Report(
             int campaign,
             int generation,
@@ -26,6 +28,6 @@ public record Report(
             long wantedNanoUsd,
             boolean urgent,
             long usedStampMillis) {
-        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0);
+        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0, 0);
     }
 }

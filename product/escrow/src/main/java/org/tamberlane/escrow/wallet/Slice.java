@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.tamberlane.escrow.lease.HeldAccount;
+import org.tamberlane.escrow.lease.ShowingDelay;
 import org.tamberlane.escrow.message.Listing;
 
 /**
@@ -40,6 +41,11 @@ public final class Slice extends HeldAccount {
         this.touchedSlices = touchedSlices;
         this.sizer = new SliceSizer(nowNanos);
         this.missesToCount = SliceSizer.MISSES_TO_COUNT;
+    }
+
+    /** Takes a bid's {@link ShowingDelay}, without synchronisation, as an estimate will do. */
+    public void noteDelay(int seconds) {
+        delaySeconds = ShowingDelay.blend(delaySeconds, seconds);
     }
 
     /** The bid's send can no longer be cancelled. */

@@ -72,6 +72,9 @@ public final class Format {
     /** A notice names its bid's exchange and region, and the books count the bids of each that bring no win. */
     public static final int SOURCES = 5;
 
+    /** Reports and plan marks say how long after its bids a campaign's ads may be shown. */
+    public static final int SHOWING_DELAYS = 5;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 5;
 

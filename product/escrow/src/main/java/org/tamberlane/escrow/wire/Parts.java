@@ -29,6 +29,9 @@ public final class Parts {
         if (out.has(Format.FORFEITS)) {
             out.number(report.forfeitedNanoUsd());
         }
+        if (out.has(Format.SHOWING_DELAYS) && report.delaySeconds() > 0) {
+            out.number(report.delaySeconds());
+        }
     }
 
     public static Report readReport(WireReader in) {
@@ -40,7 +43,8 @@ public final class Parts {
                 in.number(),
                 in.flag(),
                 in.amount(),
-                in.more() ? in.number() : 0);
+                in.more() ? in.number() : 0,
+                in.more() ? in.index() : 0);
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {

@@ -7,13 +7,21 @@ final class ReportRun {
     // Bits below the generation.
     private static final int URGENT = 1;
     private static final int FORFEITS = 2;
-    private static final int FLAG_BITS = 2;
+    private static final int DELAY = 4;
 
+    private final int flagBits;
     private long stampMillis;
 
+    ReportRun(int format) {
+        flagBits = format >= Format.SHOWING_DELAYS ? 3 : 2;
+    }
+
     void write(WireWriter out, Report report) {
-        int flags = (report.urgent() ? URGENT : 0) | (report.forfeitedNanoUsd() != 0 ? FORFEITS : 0);
-        out.number(report.campaign()).number(((long) report.generation() << FLAG_BITS) | flags);
+        int flags = (report.urgent() ? URGENT : 0)
+                | (report.forfeitedNanoUsd() != 0 ? FORFEITS : 0)
+                | (report.delaySeconds() > 0 ? DELAY : 0);
+        flags &= (1 << flagBits) - 1;
+        out.number(report.campaign()).number(((long) report.generation() << flagBits) | flags);
         out.money(report.usedNanoUsd()).money(report.returnedNanoUsd());
         out.money(report.wantedNanoUsd() - report.usedNanoUsd() - report.returnedNanoUsd());
         out.difference(report.usedStampMillis() - stampMillis);
@@ -21,23 +29,28 @@ final class ReportRun {
         if (report.forfeitedNanoUsd() != 0) {
             out.money(report.forfeitedNanoUsd());
         }
+        if ((flags & DELAY) != 0) {
+            out.number(report.delaySeconds());
+        }
     }
 
     Report read(WireReader in) {
         int campaign = in.index();
-        long flags = in.number();
+        long generationAndFlags = in.number();
+        long flags = generationAndFlags & ((1 << flagBits) - 1);
         long usedNanoUsd = in.money();
         long returnedNanoUsd = in.money();
         long wantedNanoUsd = in.money() + usedNanoUsd + returnedNanoUsd;
         stampMillis = WireReader.upTo(Long.MAX_VALUE, stampMillis + in.difference());
         return new Report(
                 campaign,
-                (int) WireReader.upTo(Integer.MAX_VALUE, flags >> FLAG_BITS),
+                (int) WireReader.upTo(Integer.MAX_VALUE, generationAndFlags >> flagBits),
                 usedNanoUsd,
                 returnedNanoUsd,
                 wantedNanoUsd,
                 (flags & URGENT) != 0,
                 stampMillis,
-                (flags & FORFEITS) != 0 ? in.money() : 0);
+                (flags & FORFEITS) != 0 ? in.money() : 0,
+                (flags & DELAY) != 0 ? in.index() : 0);
     }
 }

@@ -80,11 +80,11 @@ public final class Wire {
     }
 
     public static WireWriter write(WireWriter out, Message message, int readersFormat) {
-        boolean packed =
-                readersFormat >= Format.PACKED_MESSAGES && (message instanceof Notices || message instanceof Renewal);
-        boolean sources =
-                message instanceof BidsSent || (message instanceof Notices && readersFormat >= Format.SOURCES);
-        int format = sources ? Format.SOURCES : packed ? Format.PACKED_MESSAGES : Format.RECORDS;
+        int format = switch (message) {
+            case BidsSent _ -> Format.SOURCES;
+            case Notices _, Renewal _ -> Math.clamp(readersFormat, Format.RECORDS, Format.NEWEST);
+            default -> Format.RECORDS;
+        };
         return out.number(format).record(message, (fields, _) -> writeFields(fields, message, format));
     }
 
@@ -111,7 +111,7 @@ public final class Wire {
             case Open open ->
                 out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
             case Opened opened -> out.choice(Type.OPENED).number(opened.nonce()).number(opened.lease());
-            case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal, packed);
+            case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal, format);
             case Reply reply -> writeReply(out.choice(Type.REPLY), reply);
             case Ended ended -> out.choice(Type.ENDED).number(ended.lease());
             case FetchDefinitions fetch -> out.choice(Type.FETCH_DEFINITIONS).number(fetch.after());
@@ -159,7 +159,7 @@ public final class Wire {
                         in.amount(),
                         in.flag(),
                         format == Format.FIRST ? Renewal.NO_WATERMARK : in.amount(),
-                        packed ? in.list(new ReportRun()::read) : in.records(Parts::readReport),
+                        packed ? in.list(new ReportRun(format)::read) : in.records(Parts::readReport),
                         in.more() ? in.number() : Renewal.NO_KEY,
                         in.more() ? in.index() : 0);
             case REPLY ->
@@ -198,11 +198,11 @@ public final class Wire {
         };
     }
 
-    private static WireWriter writeRenewal(WireWriter out, Renewal renewal, boolean packed) {
+    private static WireWriter writeRenewal(WireWriter out, Renewal renewal, int format) {
         out.number(renewal.lease()).number(renewal.sequence()).number(renewal.lastReply());
         out.number(renewal.listingsSeen()).flag(renewal.closing()).number(renewal.watermarkMillis());
-        if (packed) {
-            out.list(renewal.reports(), new ReportRun()::write);
+        if (format >= Format.PACKED_MESSAGES) {
+            out.list(renewal.reports(), new ReportRun(format)::write);
         } else {
             out.records(renewal.reports(), Parts::writeReport);
         }
