@@ -21,14 +21,15 @@ INDEXING_SECONDS = 120
 class Build:
     """A copy of a build, so that its checkout can be edited and built again meanwhile."""
 
-    def __init__(self, name: str, folder: Path) -> None:
+    def __init__(self, name: str, folder: Path, java_options: str) -> None:
         self.name = name
         self.folder = folder
         self.cluster = folder / "cluster"
         self.pids: dict[str, int] = {}
         self.paths: dict[str, str] = {}
         self.port = 0
-        source, _, self.java_options = name.partition(" ")
+        source, _, own_options = name.partition(" ")
+        self.java_options = f"{java_options} {own_options}"
         home = Path(source).resolve()
         subprocess.run([home / "bin/tamberlane", "--version"], stdout=subprocess.DEVNULL, check=True)
         shutil.copytree(home / "bin", folder / "bin")
@@ -72,11 +73,12 @@ def metric(url: str, name: str) -> float:
 
 
 @contextmanager
-def running(names: list[str], folder: Path, campaigns: Path, https: bool) -> Iterator[list[Build]]:
-    builds = [Build(name, folder / f"build-{index}") for index, name in enumerate(names)]
+def running(names: list[str], folder: Path, https: bool = False, java_options: str = "") -> Iterator[list[Build]]:
+    """Each gets the campaigns in the folder's campaigns.jsonl."""
+    builds = [Build(name, folder / f"build-{index}", java_options) for index, name in enumerate(names)]
     try:
         with ThreadPoolExecutor() as pool:
-            list(pool.map(partial(Build.start, campaigns=campaigns, https=https), builds))
+            list(pool.map(partial(Build.start, campaigns=folder / "campaigns.jsonl", https=https), builds))
         yield builds
     finally:
         with ThreadPoolExecutor() as pool:

@@ -1,5 +1,6 @@
 """The campaigns and requests that are measured: a generated workload, or sample requests from a folder."""
 
+import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Any, NamedTuple
 
 from builds import HOME
 
+AMPLE_MONEY = {"daily_budget": "100000000", "pacing": "asap"}
 SIZES = ["300x250", "728x90", "320x50", "320x480", "160x600", "300x600", "970x250", "640x480", "1920x1080"]
 VIDEO = {"type": "video", "markup": "<VAST/>", "mimes": ["video/mp4"], "duration": 15}
 CREATIVES: list[dict[str, Any]] = [
@@ -53,15 +55,18 @@ def read_samples(folder: Path) -> dict[str, bytes]:
     return samples
 
 
-def campaign(name: str, cpm: float, targeting: dict[str, Any], **of_creatives: Any) -> dict[str, Any]:
-    """One with a creative of every type, and with more money than a run can spend."""
-    shared = {"domain": "samples.example", "categories": ["IAB22-4"], **of_creatives}
+def campaign(name: str, cpm: float, targeting: dict[str, Any], creatives: list[dict[str, Any]]) -> dict[str, Any]:
+    usual = {"domain": "samples.example", "categories": ["IAB22-4"]}
     return {
         "id": name,
         "advertiser": "samples",
-        "daily_budget": "100000000",
-        "pacing": "asap",
+        **AMPLE_MONEY,
         "bid_cpm": f"{cpm:.6f}",
         "targeting": targeting,
-        "creatives": [{"id": f"c{index}", **shared, **creative} for index, creative in enumerate(CREATIVES)],
+        "creatives": [{"id": f"c{index}", **usual, **creative} for index, creative in enumerate(creatives)],
     }
+
+
+def add_campaign_for_samples(folder: Path) -> None:
+    with (folder / "campaigns.jsonl").open("a") as campaigns:
+        print(json.dumps(campaign("samples", 5, {}, CREATIVES)), file=campaigns)

@@ -2,7 +2,6 @@
 
 import argparse
 import gzip
-import json
 import os
 import random
 import struct
@@ -92,8 +91,7 @@ class Load:
             samples = list(inputs.read_samples(options.samples).values())
             drawn = random.Random(options.seed).choices(samples, k=len(requests))
             requests = [inputs.Request(request.exchange, body) for request, body in zip(requests, drawn)]
-            with (folder / "campaigns.jsonl").open("a") as campaigns:
-                print(json.dumps(inputs.campaign("samples", 5, {})), file=campaigns)
+            inputs.add_campaign_for_samples(folder)
         with (folder / "requests").open("wb") as out:
             for exchange, plain in requests:
                 body = gzip.compress(plain, 6) if options.gzip else plain
@@ -133,14 +131,14 @@ class Load:
 
 
 @contextmanager
-def warm_bidders(options: argparse.Namespace) -> Iterator[tuple[Load, list[Server], float]]:
+def warm_bidders(options: argparse.Namespace, java_options: str = "") -> Iterator[tuple[Load, list[Server], float]]:
     """Yields the load, a bidder of each build, and the first one's share of bids."""
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {options.cpu})
     with tempfile.TemporaryDirectory(prefix="tamberlane-measure-") as name:
         folder = Path(name)
         print(f"Starting the builds, with seed {options.seed}", file=sys.stderr)
         load = Load(options, folder)
-        with builds.running(options.builds, folder, folder / "campaigns.jsonl", options.https) as started:
+        with builds.running(options.builds, folder, options.https, java_options) as started:
             print(f"Warming them for {options.warm_up} s at {load.rate:,} requests a second", file=sys.stderr)
             cold = [Server(build.name, build.port, build.paths, build.pids, build.pids["bidder"]) for build in started]
             with ThreadPoolExecutor() as pool:

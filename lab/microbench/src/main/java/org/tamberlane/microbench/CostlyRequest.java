@@ -1,5 +1,8 @@
 package org.tamberlane.microbench;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -60,6 +63,13 @@ public enum CostlyRequest {
     private static final String SITE = "'site':{'domain':'news.example','page':'https://news.example/a/story'}";
     private static final String CREATIVE = "'type':'banner','sizes':['300x250'],'markup':'m'";
     private static final String CATEGORY = ",'categories':['IAB1']";
+
+    /** Writes each into the folder that is named, for {@code lab/measure/first-requests}. */
+    public static void main(String[] arguments) throws IOException {
+        for (CostlyRequest request : values()) {
+            Files.writeString(Path.of(arguments[0], request + ".json"), request.json());
+        }
+    }
 
     /** Padded to the size of a usual request. */
     String json() {

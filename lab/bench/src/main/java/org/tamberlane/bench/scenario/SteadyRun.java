@@ -8,19 +8,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.tamberlane.audit.check.Report;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
+import org.tamberlane.bench.rig.ThreadTimes;
 import org.tamberlane.bench.rig.Traffic;
 import org.tamberlane.bench.rig.Trial;
 
 /**
  * A steady rate, measured between two of its seconds, and then the same over the floor.
  *
+ * @param threads at those two seconds
  * @param winLogBytes added in the whole run
  */
-record SteadyRun(Trial trial, int from, int to, Traffic traffic, long winLogBytes, FloorRun floor) {
+record SteadyRun(
+        Trial trial, int from, int to, Traffic traffic, List<ThreadTimes> threads, long winLogBytes, FloorRun floor) {
 
     static SteadyRun play(Bench bench) throws IOException, InterruptedException {
         Rig rig = bench.rig();
@@ -35,9 +39,11 @@ record SteadyRun(Trial trial, int from, int to, Traffic traffic, long winLogByte
                         rate, bench.workload().seed(), from, seconds);
         long winLogBefore = rig.winLogBytes();
         var traffic = new ArrayList<Traffic>();
+        var threads = new ArrayList<ThreadTimes>();
         Trial trial = rig.play(bench.plan(bench.targets(), course.phases()), exchange -> {
             for (int second : List.of(from, to)) {
                 exchange.sleepUntil(Duration.ofSeconds(second));
+                threads.add(ThreadTimes.soFar(rig.cluster().file()));
                 traffic.add(Traffic.soFar(rig.cluster()));
             }
         });
@@ -48,7 +54,13 @@ record SteadyRun(Trial trial, int from, int to, Traffic traffic, long winLogByte
                 bench.options().connections,
                 trial.series().between(from, to));
         return new SteadyRun(
-                trial, from, to, traffic.getLast().since(traffic.getFirst()), rig.winLogBytes() - winLogBefore, floor);
+                trial,
+                from,
+                to,
+                traffic.getLast().since(traffic.getFirst()),
+                threads,
+                rig.winLogBytes() - winLogBefore,
+                floor);
     }
 
     Findings findings(Consumer<Report> details) {
@@ -57,6 +69,7 @@ record SteadyRun(Trial trial, int from, int to, Traffic traffic, long winLogByte
 
     void printSpeed(Console console) {
         Figures.printLoad(trial, from, to, console);
+        Trial.ROLES.forEach(role -> printThreads(role, console));
         printFleetCosts(console);
         double generator =
                 trial.series().total().sent() * 1e9 / trial.generatorCpu().toNanos();
@@ -65,6 +78,18 @@ record SteadyRun(Trial trial, int from, int to, Traffic traffic, long winLogByte
         floor.print(console);
         printAgainstFloor("Bidders alone", "bidders", trial.answersPerCpuSecond("bidder"::equals, from, to), console);
         printAgainstFloor("All server processes", "all", trial.answersPerCpuSecond(_ -> true, from, to), console);
+    }
+
+    private void printThreads(String role, Console console) {
+        double nanosPerMillicore = 1e6 * (to - from);
+        console.figure(
+                "Threads of " + role + "s",
+                "%s millicores",
+                threads.getLast().since(threads.getFirst(), role).entrySet().stream()
+                        .filter(thread -> thread.getValue() >= nanosPerMillicore)
+                        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                        .map(thread -> thread.getKey() + " " + Math.round(thread.getValue() / nanosPerMillicore))
+                        .collect(joining(", ")));
     }
 
     private void printFleetCosts(Console console) {
