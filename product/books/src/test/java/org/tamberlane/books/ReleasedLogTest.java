@@ -20,7 +20,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * <p>Each archive was written by the commit that it names; never make it again with a later one. That of f5b803d has
  * simulator runs, to which were added watermarks, priced repeats of unpriced wins, three more days and a win past the
  * horizon. That of 346d2d1 has simulator runs, and random stories of midnights, wrong dates, zone edits across the date
- * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs.
+ * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs. That of
+ * 8187283 has simulator runs with corrections, write-offs and changes of the win window.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -35,6 +36,7 @@ class ReleasedLogTest {
     static List<Log> logs() throws IOException {
         List<Log> logs = logsOf("f5b803d");
         logs.addAll(logsOf("346d2d1"));
+        logs.addAll(logsOf("8187283"));
         return logs;
     }
 

@@ -57,7 +57,7 @@ final class SilentExchangeScript extends Script implements Observer {
         Dice dice = setup.dice();
         var geography = Geography.random(2, 1, setup.biddersOr(3), dice.seed());
         var settings = new BooksSettings(Duration.ofSeconds(dice.between(10, 200)), Duration.ofHours(1));
-        return new Layout(geography, dice.count(1, 2), 50, 50, NOON_MILLIS, settings);
+        return new Layout(geography, dice.chance(0.25) ? 1 : 2, 50, 50, NOON_MILLIS, settings);
     }
 
     @Override
@@ -65,6 +65,7 @@ final class SilentExchangeScript extends Script implements Observer {
         CAMPAIGNS.forEach(id -> operator.put(campaign(id, "1", "100000")));
         awaitBids(CAMPAIGNS, 30_000);
         scheduler.every(0, 25, () -> List.of(BROKEN, LOSING, CHOOSY).forEach(name -> bid(dice.pick(struck), name)));
+        scheduler.every(0, 25, () -> bid(dice.pick(struck), CHOOSY));
         scheduler.every(0, 100, () -> bid(dice.pick(struck), SMALL));
         scheduler.every(0, 500, () -> bid(dice.pick(world.bidders()), BROKEN));
         scheduler.every(0, 3_000, () -> deliver(oldWin));
