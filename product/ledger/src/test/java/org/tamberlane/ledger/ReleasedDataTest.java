@@ -23,17 +23,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d and 346d2d1 stored must open whole. Never make an archive again with a
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1 and 8187283 stored must open whole. Never make an archive again with a
  * later version.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
  * both in their snapshots and in the log after those; a backup; and the API's answers just before the end. The nodes'
  * clocks were set to 2098, so that their days never age out of the history. That of f5b803d has three days in four time
  * zones, and its replicas' snapshots are hundreds of entries apart. That of 346d2d1 has three days too, with zone edits
- * across the date line, late wins, corrections and write-offs.
+ * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
  */
 @ParameterizedClass
-@CsvSource({"0.1.0, ''", "f5b803d, &from=2097-12-27&to=2098-01-03", "346d2d1, &from=2097-12-27&to=2098-01-03"})
+@CsvSource({"0.1.0, ''", "f5b803d, &from=2097-12-27&to=2098-01-03", "346d2d1, &from=2097-12-27&to=2098-01-03", "8187283, &from=2097-12-27&to=2098-01-03"})
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
