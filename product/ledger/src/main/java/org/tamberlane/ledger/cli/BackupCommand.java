@@ -1,5 +1,8 @@
 package org.tamberlane.ledger.cli;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "backup", description = "Saves the running ledger's campaigns, spend and wins to one file.")
 public final class BackupCommand extends AdminCommand {
+    private static final FileAttribute<?> OWNER_ONLY = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
     @Parameters(
             paramLabel = "FILE",
             description = "Where to save it. A file already there is replaced only on success.")
@@ -25,7 +30,10 @@ public final class BackupCommand extends AdminCommand {
     protected void run(AdminClient client) throws IOException, InterruptedException {
         Path unfinished = Path.of(file + ".unfinished");
         try (InputStream body = client.get("/v1/ledger/backup")) {
-            Files.copy(body, unfinished, StandardCopyOption.REPLACE_EXISTING);
+            Files.deleteIfExists(unfinished);
+            try (OutputStream out = Files.newOutputStream(Files.createFile(unfinished, OWNER_ONLY))) {
+                body.transferTo(out);
+            }
             Manifest manifest = Backup.verify(unfinished);
             Durable.sync(unfinished);
             Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
