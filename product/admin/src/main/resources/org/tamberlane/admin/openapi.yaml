@@ -352,7 +352,7 @@ components:
     refuse_steep_raises:
       name: refuse_steep_raises
       in: query
-      description: Answer 409, and change nothing, if a budget or bid_cpm would rise more than tenfold
+      description: Answer 409, and change nothing, if a budget or bid_cpm would rise more than tenfold, or a total_budget would go
       schema: {type: boolean}
     progress:
       name: progress

@@ -237,6 +237,21 @@ class CampaignsTest extends ApiTest {
     }
 
     @Test
+    void removingATotalBudgetCountsAsSuchARaise() {
+        api.put(campaign("capped").put("total_budget", "300"));
+        api.put(campaign("open"));
+        String guard = "?refuse_steep_raises=true";
+        String file = "id,total_budget\ncapped,\nopen,";
+        String replacement = TestApi.lines(Stream.of(campaign("capped")));
+        for (var answer : List.of(api.bulk("PATCH", guard, file), api.bulk("POST", guard, replacement))) {
+            assertThat(answer.expect(409).json().get("errors").findValuesAsText("detail"))
+                    .containsExactly("total_budget rises from 300.00 to no limit");
+        }
+        assertThat(api.get("/v1/campaigns/capped").text("total_budget")).isEqualTo("300.00");
+        assertThat(api.bulk("PATCH", "", file).expect(200).text("updated")).isEqualTo("1");
+    }
+
+    @Test
     void csvForSpreadsheetsSaysThatItIsUtf8() {
         api.put(campaign("a").put("advertiser", "München"));
         assertThat(api.get("/v1/spend?format=csv").body()).startsWith("\uFEFFcampaign,");

@@ -3,12 +3,12 @@ package org.tamberlane.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -54,7 +54,8 @@ class HistoryCopiesTest {
 
             Path backup = folder.resolve("ledger.backup");
             fleet.through("c", "backup", backup.toString());
-            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup))).isEqualTo("rw-------");
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                    .isEqualTo("rw-------");
             refusesWithout(backup, SHARD + "/history", _ -> new byte[0]);
             refusesWithout(backup, SHARD + "/books", bytes -> Arrays.copyOf(bytes, bytes.length - 1));
             fleet.stop(ALL);

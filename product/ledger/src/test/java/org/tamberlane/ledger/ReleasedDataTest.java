@@ -33,7 +33,12 @@ import org.tamberlane.campaign.json.Json;
  * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
  */
 @ParameterizedClass
-@CsvSource({"0.1.0, ''", "f5b803d, &from=2097-12-27&to=2098-01-03", "346d2d1, &from=2097-12-27&to=2098-01-03", "8187283, &from=2097-12-27&to=2098-01-03"})
+@CsvSource({
+    "0.1.0, ''",
+    "f5b803d, &from=2097-12-27&to=2098-01-03",
+    "346d2d1, &from=2097-12-27&to=2098-01-03",
+    "8187283, &from=2097-12-27&to=2098-01-03"
+})
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};

@@ -12,7 +12,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.Json;
 
-/** Finds the amounts that a bulk edit would raise more than tenfold, as a misplaced decimal mark does. */
+/** Finds the amounts that a bulk edit would raise more than tenfold, as a misplaced decimal mark does, or remove, as an empty cell does. */
 final class SteepRaises {
     private static final int FACTOR = 10;
     private static final int MAX_LISTED = 1_000;
@@ -52,12 +52,12 @@ final class SteepRaises {
 
     private static @Nullable Fault of(Planned planned, String field, @Nullable Money from, @Nullable Money to) {
         // Ten times the largest budget would overflow.
-        if (from == null || to == null || Math.ceilDiv(to.nanoUsd(), FACTOR) <= from.nanoUsd()) {
+        if (from == null || (to != null && Math.ceilDiv(to.nanoUsd(), FACTOR) <= from.nanoUsd())) {
             return null;
         }
         return new Fault(
                 planned.row(),
                 planned.change().after().id(),
-                Problem.invalid(field, "rises from " + from + " to " + to));
+                Problem.invalid(field, "rises from " + from + " to " + (to == null ? "no limit" : to)));
     }
 }
