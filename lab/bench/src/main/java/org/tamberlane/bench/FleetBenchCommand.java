@@ -20,12 +20,15 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         showDefaultValues = true,
         description =
-                "Runs the links of hundreds of bidders in one process, against eight brokers and five ledger nodes, and prints what those cost. Exits 0 only if the ledger has exactly the wins that were sent.")
+                "Runs the links of hundreds of bidders in one process, against real brokers and ledger nodes, and prints what those cost. Exits 0 only if the ledger has exactly the wins that were sent.")
 public final class FleetBenchCommand extends ConsoleCommand {
     private static final int MOST_BIDDERS = 2_000;
 
     @Option(names = "--bidders", paramLabel = "N", description = "In all. Each takes about 25 MB, and 8 open files.")
     private int bidders = 600;
+
+    @Option(names = "--regions", paramLabel = "N", description = "Each has two brokers.")
+    private int regions = 4;
 
     @Option(names = "--rate", paramLabel = "N", description = "The requests a second that each one stands for.")
     private int rate = 2_000;
@@ -45,7 +48,7 @@ public final class FleetBenchCommand extends ConsoleCommand {
             throw new UserError(
                     "--bidders must be from 1 to " + MOST_BIDDERS + ", --rate above 0, and --duration at least 1s");
         }
-        ClusterSpec.Builder cluster = servers.cluster().brokers(2);
+        ClusterSpec.Builder cluster = servers.cluster().regions(regions).brokers(2);
         Rig rig = Rig.up("bench-fleet", cluster.build(), console);
         WorkloadSpec workload = WorkloadSpec.standard(1);
         rig.load(new Workload(workload).campaigns());

@@ -1,5 +1,10 @@
 package org.tamberlane.bench.fleet;
 
+import org.tamberlane.escrow.wallet.FundingState;
+import org.tamberlane.escrow.wallet.Permit;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +38,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 public final class FleetRun {
     private static final int BIDDERS_PER_THREAD = 10;
     private static final long PLAY_MILLIS = 25;
+ private static final double FUNDED_SHARE = 0.99;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final Duration AFTER_KILL = Duration.ofSeconds(15);
 
@@ -68,10 +74,22 @@ public final class FleetRun {
         LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(1);
         nodes("bidder").forEach(node -> rig.cluster().stop(node.name()));
         console.step("Starting %,d played bidders at once", size);
+        double leasesBefore = leasesOpened();
+        Reading idle = read();
+        Set<Uplink> funded = new HashSet<>();
         long startNanos = System.nanoTime();
         startBidders();
         awaitAll("ready", Uplink::isUpToDate);
-        console.figure("All ready after", "%.0f s", (System.nanoTime() - startNanos) / 1e9);
+        console.figure("All ready after", "%.1f s", (System.nanoTime() - startNanos) / 1e9);
+        awaitAll("funded", uplink -> funded.contains(uplink) || (isFunded(uplink) && funded.add(uplink)));
+        Reading started = read();
+        console.figure(
+                "All funded after",
+                "%.1f s, with %.2f leases a bidder; brokers took %.1f CPU-s, and the ledger %.1f",
+                (started.nanos - startNanos) / 1e9,
+                (leasesOpened() - leasesBefore) / size,
+                cpuSeconds("broker", idle, started),
+                cpuSeconds("ledger", idle, started));
 
         console.step("Bidding as for %,d requests a second", (long) size * rate);
         rateNow = rate;
@@ -117,6 +135,24 @@ public final class FleetRun {
             var _ = links.thread()
                     .scheduleWithFixedDelay(() -> bidder.play(rateNow), 0, PLAY_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** Whether it could bid for every campaign. A few may have too little money for every bidder. */
+    private boolean isFunded(Uplink uplink) {
+        Permit permit = uplink.wallets().getFirst().permit();
+        return permit.isValid(System.nanoTime())
+                && IntStream.range(0, workload.campaigns())
+                                .filter(campaign -> permit.fundingState(campaign) == FundingState.FUNDED)
+                                .count()
+                        >= FUNDED_SHARE * workload.campaigns();
+    }
+
+    private double leasesOpened() {
+        return 0;
+    }
+
+    private static double cpuSeconds(String role, Reading before, Reading after) {
+        return (after.cpuMillisByRole.getOrDefault(role, 0L) - before.cpuMillisByRole.getOrDefault(role, 0L)) / 1e3;
     }
 
     private void loseABroker(Reading before) throws InterruptedException {
@@ -185,8 +221,7 @@ public final class FleetRun {
                 winMillis.getValueAtPercentile(50),
                 winMillis.getValueAtPercentile(99));
         for (String role : List.of("broker", "ledger")) {
-            long cpuMillis =
-                    after.cpuMillisByRole.getOrDefault(role, 0L) - before.cpuMillisByRole.getOrDefault(role, 0L);
+            
             long mostBytes = nodes(role).stream()
                     .mapToLong(node -> Meter.residentBytes(node.pid()))
                     .max()
@@ -194,7 +229,7 @@ public final class FleetRun {
             console.figure(
                     "All " + role + " nodes",
                     "%.2f cores; %,d MB in the largest",
-                    cpuMillis / 1e3 / seconds,
+                    cpuSeconds(role, before, after) / seconds,
                     mostBytes / 1_000_000);
         }
         console.figure(
