@@ -1,10 +1,5 @@
 package org.tamberlane.bench.fleet;
 
-import org.tamberlane.escrow.wallet.FundingState;
-import org.tamberlane.escrow.wallet.Permit;
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +7,14 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.Spend;
@@ -27,6 +25,8 @@ import org.tamberlane.bench.rig.Traffic;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.wallet.FundingState;
+import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.FleetConfig;
@@ -38,7 +38,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 public final class FleetRun {
     private static final int BIDDERS_PER_THREAD = 10;
     private static final long PLAY_MILLIS = 25;
- private static final double FUNDED_SHARE = 0.99;
+    private static final double FUNDED_SHARE = 0.99;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final Duration AFTER_KILL = Duration.ofSeconds(15);
 
@@ -221,7 +221,7 @@ public final class FleetRun {
                 winMillis.getValueAtPercentile(50),
                 winMillis.getValueAtPercentile(99));
         for (String role : List.of("broker", "ledger")) {
-            
+
             long mostBytes = nodes(role).stream()
                     .mapToLong(node -> Meter.residentBytes(node.pid()))
                     .max()

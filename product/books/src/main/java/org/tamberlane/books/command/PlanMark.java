@@ -38,7 +38,7 @@ public record PlanMark(
     public static void write(WireWriter out, PlanMark mark) {
         out.number(mark.wallMillis).number(mark.plannedNanoUsd).number(mark.perSecondNanoUsd);
         out.number(mark.aheadNanoUsd).number(mark.firstBidMillis);
-        if (out.has(Format.SHOWING_DELAYS) && mark.delaySeconds > 0) {
+        if (out.has(Format.SHOWING_DELAYS)) {
             out.number(mark.delaySeconds);
         }
     }

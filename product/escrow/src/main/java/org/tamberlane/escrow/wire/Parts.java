@@ -29,7 +29,7 @@ public final class Parts {
         if (out.has(Format.FORFEITS)) {
             out.number(report.forfeitedNanoUsd());
         }
-        if (out.has(Format.SHOWING_DELAYS) && report.delaySeconds() > 0) {
+        if (out.has(Format.SHOWING_DELAYS)) {
             out.number(report.delaySeconds());
         }
     }

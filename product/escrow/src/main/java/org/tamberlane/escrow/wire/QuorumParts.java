@@ -55,7 +55,7 @@ public final class QuorumParts {
                 readMemberLists(in),
                 in.amount(),
                 in.choice(ROUTES),
-                in.more() ? in.index() : Hold.EVERY_CAMPAIGN);
+                in.index());
     }
 
     static WireWriter write(WireWriter out, Hold hold) {
@@ -71,7 +71,7 @@ public final class QuorumParts {
                 in.index(),
                 in.flag(),
                 in.optional(QuorumParts::readPosition),
-                in.more() && in.flag());
+                in.flag());
     }
 
     static WireWriter write(WireWriter out, HoldNoted note) {

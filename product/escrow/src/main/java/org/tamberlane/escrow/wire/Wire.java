@@ -82,7 +82,7 @@ public final class Wire {
     public static WireWriter write(WireWriter out, Message message, int readersFormat) {
         int format = switch (message) {
             case BidsSent _ -> Format.SOURCES;
-            case Notices _, Renewal _ -> Math.clamp(readersFormat, Format.RECORDS, Format.NEWEST);
+            case Notices _, Renewal _ -> Math.max(readersFormat, Format.RECORDS);
             default -> Format.RECORDS;
         };
         return out.number(format).record(message, (fields, _) -> writeFields(fields, message, format));
@@ -184,8 +184,7 @@ public final class Wire {
                         packed
                                 ? in.list(MOST_PACKED_NOTICES, new NoticeRun(true)::read)
                                 : in.records(Parts::readNotice));
-            case RECEIPTS ->
-                new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)), in.more() ? in.index() : 0);
+            case RECEIPTS -> new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)), in.index());
             case BIDS_SENT -> new BidsSent(shard, in.number(), in.amount(), in.records(Parts::readCount));
             case CLAIMS -> Parts.readClaims(in, shard);
             case PERMIT_QUERY -> QuorumParts.readQuery(in, shard);
