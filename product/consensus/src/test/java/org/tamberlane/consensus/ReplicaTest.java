@@ -1,5 +1,6 @@
 package org.tamberlane.consensus;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -284,6 +285,35 @@ class ReplicaTest {
         cluster.stop(leader);
 
         await().atMost(PATIENCE).untilAsserted(() -> assertThat(told).containsExactlyInAnyOrder(followers));
+    }
+
+    @Test
+    void aFounderThatLedWithOnlyItsOwnFirstEntryFollowsTheNextLeader() throws Exception {
+        cluster.found();
+        for (String name : ALL) {
+            cluster.start(name);
+            cluster.log(name).shun(Long.MAX_VALUE, PATIENCE);
+        }
+        String first = await().atMost(PATIENCE)
+                .pollInterval(Duration.ofMillis(5))
+                .until(
+                        () -> Stream.of(ALL).filter(name -> cluster.log(name).lastIndex() == 0).findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
+        long term = cluster.log(first).term();
+        Stream.of(ALL).filter(name -> !name.equals(first)).forEach(name -> cluster.log(name).shun(term, PATIENCE));
+
+        cluster.commit(1, 4);
+
+        // The next leader has committed another entry 0. Its heartbeat has a connection of its own, and comes first.
+        String next = cluster.leader();
+        long nextTerm = cluster.log(next).term();
+        cluster.stop(next);
+        cluster.log(first).shun(term, Duration.ZERO);
+        cluster.sendHeartbeat(next, first, nextTerm, 0);
+
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
     }
 
     private void assertNoLeaderForAWhile() {

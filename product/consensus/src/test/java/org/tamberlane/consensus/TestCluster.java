@@ -1,5 +1,15 @@
 package org.tamberlane.consensus;
 
+import org.tamberlane.consensus.storage.ShardFolder;
+import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -103,6 +113,28 @@ final class TestCluster implements AutoCloseable {
                         CompletableFuture.runAsync(() -> IOUtils.cleanup(null, replica), Thread.ofPlatform()::start))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** As Ratis makes it while entries are on their way: with no previous entry. */
+    void sendHeartbeat(String from, String to, long term, long committed) throws Exception {
+        ManagedChannel channel = NettyChannelBuilder.forTarget(members.get(to))
+                .proxyDetector(_ -> null)
+                .sslContext(GrpcUtil.buildSslContextForClient(new GrpcTlsConfig(tls.keys(), tls.peers(), true)))
+                .build();
+        try {
+            var call = RaftServerProtocolServiceGrpc.newBlockingV2Stub(channel).appendEntries();
+            call.write(AppendEntriesRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(RaftPeerId.valueOf(from).toByteString())
+                            .setReplyId(RaftPeerId.valueOf(to).toByteString())
+                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(new ShardFolder(disk(to), 0).groupId())))
+                    .setLeaderTerm(term)
+                    .setLeaderCommit(committed)
+                    .build());
+            call.read();
+        } finally {
+            channel.shutdownNow();
+        }
     }
 
     Path disk(String name) {

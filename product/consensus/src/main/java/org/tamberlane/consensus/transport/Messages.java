@@ -72,6 +72,19 @@ final class Messages {
                 .build();
     }
 
+    /**
+     * Lowers a request's commit index to the last entry that it shows the two logs to share. Ratis takes "no previous
+     * entry" for entry 0, so a follower would commit an entry of its own that the leader is about to replace.
+     */
+    static AppendEntriesRequestProto committingOnlyWhatMatches(AppendEntriesRequestProto request) {
+        long matched = request.getEntriesCount() > 0
+                ? request.getEntriesList().getLast().getIndex()
+                : position(request.getPreviousLog()).index();
+        return request.getLeaderCommit() <= matched
+                ? request
+                : request.toBuilder().setLeaderCommit(matched).build();
+    }
+
     static StartLeaderElectionRequestProto handOver(RaftPeerId from, RaftPeerId to, RaftGroupId group, Position last) {
         return StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(request(from, to, group))

@@ -95,7 +95,7 @@ public final class ShardGuard {
                 division.getRaftServer());
     }
 
-    /** Refuses a term's entries for a while. To Raft that is only a loss of messages. */
+    /** Refuses the entries of a term, and of earlier ones, for a while. To Raft that is only a loss of messages. */
     public void shun(long term, Duration time) {
         shunned = new Shunned(term, System.nanoTime() + time.toNanos());
     }
@@ -144,7 +144,7 @@ public final class ShardGuard {
             throws IOException {
         requireFloor();
         Shunned refused = shunned;
-        if (request.getLeaderTerm() == refused.term && System.nanoTime() - refused.untilNanos < 0) {
+        if (request.getLeaderTerm() <= refused.term && System.nanoTime() - refused.untilNanos < 0) {
             throw new IOException("This replica has given up on the leader of term " + refused.term);
         }
         appending.readLock().lock();
@@ -154,7 +154,7 @@ public final class ShardGuard {
             }
             appendedNanos = System.nanoTime();
             heardLeader = true;
-            return server.appendEntriesAsync(request).thenApply(this::durably);
+            return server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request)).thenApply(this::durably);
         } finally {
             appending.readLock().unlock();
         }
