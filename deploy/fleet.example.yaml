@@ -17,6 +17,12 @@ tls:
   cert_file: secrets/{role}.pem
   key_file: secrets/{role}.key
 
+# Ledger nodes serve the admin API over HTTPS, here with their own certificate, so clients must trust secrets/ca.pem.
+# A certificate from an authority that your browsers know can take its place.
+admin_https:
+  cert_file: secrets/ledger.pem
+  key_file: secrets/ledger.key
+
 # A notice_url leads to the bid port of any bidder, usually through the region's load balancer.
 regions:
   - {name: us-east, notice_url: "https://us-east.notices.example.com"}

@@ -72,6 +72,7 @@ def up(machine: Machine) -> None:
         options = ["--config", str(plan.fleet_file), "--name", node.name]
         if node.role == "ledger":
             machine.run_tamberlane("init", "ledger", "init", *options)
+            options.append("--admin-plain-http")
         machine.start_tamberlane(node.name, node.role, *options)
     if machine.host == plan.auditor:
         load_campaigns(machine)

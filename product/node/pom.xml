@@ -38,6 +38,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
     <!-- Netty prefers this to the JDK's TLS, whose AES is slow until the optimising compiler has reached it. -->
     <dependency>
       <groupId>io.netty</groupId>

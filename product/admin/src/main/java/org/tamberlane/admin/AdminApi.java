@@ -1,7 +1,5 @@
 package org.tamberlane.admin;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
@@ -35,11 +33,13 @@ import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Router;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.web.WebRequest;
+import org.tamberlane.node.web.WebServer;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
 
 /** The admin API, which every ledger node serves. It blocks, so its server needs a thread for each request. */
-public final class AdminApi implements HttpHandler {
+public final class AdminApi implements WebServer.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
 
     /** The threads that the lanes and downloads let compute for long. */
@@ -82,9 +82,9 @@ public final class AdminApi implements HttpHandler {
     }
 
     @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        if (!otherNodes.prepare(exchange)) {
-            router.handle(exchange);
+    public void handle(WebRequest request) throws IOException {
+        if (!otherNodes.prepare(request)) {
+            router.handle(request);
         }
     }
 

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -21,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.admin.fleet.Replicas;
@@ -29,8 +25,11 @@ import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.port.ConnectionLimit;
+import org.tamberlane.node.web.WebServer;
 import org.tamberlane.status.Matches;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
@@ -62,7 +61,8 @@ final class TestApi implements AutoCloseable {
     volatile CompletableFuture<Boolean> awake = CompletableFuture.completedFuture(true);
 
     private volatile FleetConfig fleet;
-    private final HttpServer server;
+    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> 4096));
+    private final int port;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -108,13 +108,11 @@ final class TestApi implements AutoCloseable {
                 shards, () -> fleet, new Replicas(() -> self, () -> reachable, () -> List.of("ledger", "")), admission);
         setWallTime(START);
         shards.forEach(Shard::catchUp);
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024, "/", exchange -> {
+        server.mount("/", request -> {
             awake.join();
-            api.handle(exchange);
+            api.handle(request);
         });
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+        port = server.listen(new Address("127.0.0.1", 0));
     }
 
     void readFleet(Path dir, String fleetFile) throws IOException {
@@ -136,18 +134,18 @@ final class TestApi implements AutoCloseable {
     }
 
     URI uri(String path) {
-        return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
+        return URI.create("http://127.0.0.1:" + port + path);
     }
 
-    void serve(String path, HttpHandler handler) {
-        server.createContext(path, handler);
+    void serve(String path, WebServer.Handler handler) {
+        server.mount(path, handler);
     }
 
     /** Sends the head of a request, with a token, from a client that takes in little until it is read from. */
     Socket ask(String head) throws IOException {
         var socket = new Socket();
         socket.setReceiveBufferSize(16 << 10);
-        socket.connect(server.getAddress());
+        socket.connect(new InetSocketAddress("127.0.0.1", port));
         socket.getOutputStream()
                 .write((head + "\r\nAuthorization: Bearer " + token("operate") + "\r\n\r\n").getBytes(UTF_8));
         return socket;
@@ -214,6 +212,6 @@ final class TestApi implements AutoCloseable {
     public void close() {
         awake.complete(true);
         client.shutdownNow();
-        server.stop(0);
+        server.close();
     }
 }

@@ -37,9 +37,9 @@ final class RatisSettings {
             // A new member is admitted only when it is close behind, and has time to take a snapshot first.
             Map.entry("raft.server.staging.catchup.gap", "200"),
             Map.entry("raft.server.staging.timeout", "300s"),
-            // By default each group of event loops has two threads a core.
-            Map.entry("raft.grpc.server.boss-group.size", "1"),
-            Map.entry("raft.grpc.server.worker-group.size", "1"),
+            // By default each group of event loops has two threads a core. The server uses that of RaftPort.
+            Map.entry("raft.grpc.server.boss-group.size", "0"),
+            Map.entry("raft.grpc.server.worker-group.size", "0"),
             Map.entry("raft.grpc.client.worker-group.size", "2"));
 
     private RatisSettings() {}

@@ -44,6 +44,7 @@ public final class Replica<R> implements Closeable {
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
+    private final GuardedTransport transport;
     private final RaftServer server;
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
@@ -62,7 +63,7 @@ public final class Replica<R> implements Closeable {
         this.settings = settings;
         this.onFailure = onFailure;
         RaftProperties properties = RatisSettings.of(settings);
-        GuardedTransport transport = new GuardedTransport(settings);
+        transport = new GuardedTransport(settings);
         // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
         RaftServerConfigKeys.setStorageDir(properties, List.of());
         server = RaftServer.newBuilder()
@@ -128,6 +129,7 @@ public final class Replica<R> implements Closeable {
         watch.interrupt();
         probersByPeer.values().forEach(Prober::close);
         server.close();
+        transport.close();
     }
 
     static List<RaftPeer> peers(ReplicaSettings settings) {

@@ -1,6 +1,5 @@
 package org.tamberlane.consensus;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -297,11 +297,15 @@ class ReplicaTest {
         String first = await().atMost(PATIENCE)
                 .pollInterval(Duration.ofMillis(5))
                 .until(
-                        () -> Stream.of(ALL).filter(name -> cluster.log(name).lastIndex() == 0).findAny(),
+                        () -> Stream.of(ALL)
+                                .filter(name -> cluster.log(name).lastIndex() == 0)
+                                .findAny(),
                         Optional::isPresent)
                 .orElseThrow();
         long term = cluster.log(first).term();
-        Stream.of(ALL).filter(name -> !name.equals(first)).forEach(name -> cluster.log(name).shun(term, PATIENCE));
+        Stream.of(ALL)
+                .filter(name -> !name.equals(first))
+                .forEach(name -> cluster.log(name).shun(term, PATIENCE));
 
         cluster.commit(1, 4);
 

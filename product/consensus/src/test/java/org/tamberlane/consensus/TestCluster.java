@@ -1,15 +1,5 @@
 package org.tamberlane.consensus;
 
-import org.tamberlane.consensus.storage.ShardFolder;
-import org.apache.ratis.util.ProtoUtils;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
-import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.grpc.GrpcUtil;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -35,8 +25,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Five replicas, a to e, of one shard in this process, on real sockets and files. */
 final class TestCluster implements AutoCloseable {
@@ -127,7 +127,8 @@ final class TestCluster implements AutoCloseable {
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(RaftPeerId.valueOf(from).toByteString())
                             .setReplyId(RaftPeerId.valueOf(to).toByteString())
-                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(new ShardFolder(disk(to), 0).groupId())))
+                            .setRaftGroupId(
+                                    ProtoUtils.toRaftGroupIdProtoBuilder(new ShardFolder(disk(to), 0).groupId())))
                     .setLeaderTerm(term)
                     .setLeaderCommit(committed)
                     .build());

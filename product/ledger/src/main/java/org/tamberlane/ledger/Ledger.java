@@ -99,11 +99,10 @@ public final class Ledger implements Service {
         admin.start();
         upgrade = new FormatUpgrade(self.name(), shards, peers, admin::liveNodes);
         node.links().listen(self.listenOn(self.linkPort()), StatusFrame.divert(admin::hear, inbound));
-        node.http().createContext("/", admin);
+        node.http().mount("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
         node.http()
-                .createContext(
-                        LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
+                .mount(LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
     }
 
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */

@@ -15,8 +15,10 @@ import org.tamberlane.ledger.cli.VouchCommand;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.NodeOptions;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "ledger",
@@ -37,10 +39,16 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options;
 
+    @Option(
+            names = "--admin-plain-http",
+            description =
+                    "Serves the admin API off loopback without admin_https, so that its tokens are sent in clear.")
+    private boolean adminPlainHttp;
+
     @Override
     public Integer call() throws Exception {
         try {
-            Node.run(options, FleetConfig::ledger, node -> new Ledger(node, SNAPSHOT_EVERY_BYTES, Node::crash));
+            Node.run(options, this::find, node -> new Ledger(node, SNAPSHOT_EVERY_BYTES, Node::crash));
         } catch (IOException e) {
             for (Throwable cause = e; cause != null; cause = cause.getCause()) {
                 if (cause instanceof NewerFormatException) {
@@ -50,5 +58,13 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
             throw e;
         }
         return 0;
+    }
+
+    private LedgerConfig find(FleetConfig fleet, String name) {
+        LedgerConfig self = fleet.ledger(name);
+        if (!adminPlainHttp && fleet.exposesAdminTokens(self)) {
+            throw new UserError(FleetConfig.plainAdminRefusal(self));
+        }
+        return self;
     }
 }

@@ -1,21 +1,15 @@
 package org.tamberlane.node;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
@@ -27,15 +21,16 @@ import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.LinkListener;
 import org.tamberlane.node.link.Links;
+import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.tls.NodeCertificate;
 import org.tamberlane.node.tls.RaftHosts;
+import org.tamberlane.node.web.WebServer;
 
 /** What every role's process has: its configuration, data folder, links, status pages and life cycle. */
 public final class Node<C extends NodeConfig> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
-    private static final int ACCEPT_BACKLOG = 1024;
     private static final int CRASH_STATUS = 70;
 
     private final C self;
@@ -43,7 +38,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     private final FileChannel dataDirLock;
     private final NodeCertificate certificate;
     private final Links links;
-    private final HttpServer http;
+    private final WebServer http;
     private final Readiness readiness = new Readiness();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
 
@@ -54,7 +49,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         this.certificate = new NodeCertificate(fleet.tls(), self.role(), RaftHosts.of(fleet, List.of(self)));
         this.dataDirLock = lock(self.dataDir());
         this.links = new Links(certificate);
-        this.http = createServer(self.role() == Role.LEDGER ? fleet.adminHttps() : null);
+        this.http = createServer(fleet, self.role());
         StatusPages.mount(http, readiness, metrics);
         NodeMetrics.register(metrics, self, readiness, config);
         NodeMetrics.registerExpiries(metrics, fleet, certificate);
@@ -91,15 +86,9 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         Runtime.getRuntime().halt(CRASH_STATUS);
     }
 
-    /** Takes the HTTP port. Any sooner, a caller would wait for the node to start when it could try another. */
-    public void serve() {
-        Address address = self.listenOn(self.httpPort());
-        try {
-            http.bind(address.resolve(), ACCEPT_BACKLOG);
-        } catch (IOException e) {
-            throw new UserError("cannot listen on " + address + ": " + e.getMessage(), e);
-        }
-        http.start();
+    /** Takes the HTTP port, and returns it. Any sooner, a caller would wait for the node to start when it could try another. */
+    public int serve() {
+        return http.listen(self.listenOn(self.httpPort()));
     }
 
     public C self() {
@@ -129,8 +118,8 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         return links.dial(fleet().route(self, target), listener);
     }
 
-    /** Serves the status pages, and any context added to it, with a virtual thread for each request. */
-    public HttpServer http() {
+    /** Serves the status pages, and whatever is mounted on it. */
+    public WebServer http() {
         return http;
     }
 
@@ -145,7 +134,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     @Override
     public void close() throws IOException {
         links.close();
-        http.stop(0);
+        http.close();
         dataDirLock.close();
     }
 
@@ -186,22 +175,10 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
     }
 
-    private static HttpServer secureServer(HttpsFiles https) throws IOException {
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(https.load()));
-        return server;
-    }
-
-    private static HttpServer createServer(@Nullable HttpsFiles https) {
-        // The JDK's server writes headers and body apart, which Nagle's algorithm would delay by 40 ms.
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        try {
-            HttpServer server = https == null ? HttpServer.create() : secureServer(https);
-
-            server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-            return server;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static WebServer createServer(FleetConfig fleet, Role role) {
+        HttpsFiles https = role == Role.LEDGER ? fleet.adminHttps() : null;
+        return new WebServer(
+                https == null ? null : https.loadForNetty(),
+                ConnectionLimit.ofFiles(1.0 / 8, role == Role.LEDGER ? 4096 : 512));
     }
 }

@@ -24,6 +24,7 @@ class NodeTest {
     Path dir;
 
     private Path file;
+    private int port;
 
     @BeforeEach
     void copyExample() throws IOException {
@@ -32,9 +33,10 @@ class NodeTest {
 
     @Test
     void reportsEachCheckApartAndNoneReadyWhileDraining() throws Exception {
+        TestFleet.edit(file, TestFleet.ADMIN_HTTPS, "");
         try (Node<LedgerConfig> node = open();
                 HttpClient client = HttpClient.newHttpClient()) {
-            String url = "http://127.0.0.1:" + node.http().getAddress().getPort();
+            String url = "http://127.0.0.1:" + port;
             node.readiness().add("bids", () -> Optional.of("no permit"));
             node.readiness().add("notices", Optional::empty);
 
@@ -51,19 +53,12 @@ class NodeTest {
 
     @Test
     void servesHttpsToAClientThatTrustsItsAuthority() throws Exception {
-        TestFleet.edit(
-                file, "\ntls:", "\nadmin_https: {cert_file: secrets/broker.pem, key_file: secrets/broker.key}\ntls:");
         AdminOptions options = CommandLine.populateCommand(new AdminOptions(), "--ca-file", dir + "/secrets/ca.pem");
         try (Node<LedgerConfig> node = open();
                 HttpClient client =
                         HttpClient.newBuilder().sslContext(options.sslContext()).build()) {
-            assertThat(get(
-                            client,
-                            "https://127.0.0.1:" + node.http().getAddress().getPort() + "/healthz"))
-                    .isEqualTo("200 ok\n");
-            assertThat(get(
-                            client,
-                            "https://127.0.0.1:" + node.http().getAddress().getPort() + "/metrics"))
+            assertThat(get(client, "https://127.0.0.1:" + port + "/healthz")).isEqualTo("200 ok\n");
+            assertThat(get(client, "https://127.0.0.1:" + port + "/metrics"))
                     .contains(
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"admin_https\"}",
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"tls.ca_file\"}",
@@ -90,7 +85,7 @@ class NodeTest {
     private Node<LedgerConfig> open() {
         LedgerConfig self = new LedgerConfig("l", "us-east", "127.0.0.1", "127.0.0.1", 0, 0, 0, dir.resolve("data"));
         Node<LedgerConfig> node = new Node<>(file, FleetConfig.read(file), self);
-        node.serve();
+        port = node.serve();
         return node;
     }
 

@@ -8,6 +8,9 @@ import org.tamberlane.node.setup.Credentials;
 
 /** The example fleet file that ships with the product, copied to a folder with credentials of its own. */
 public final class TestFleet {
+    public static final String ADMIN_HTTPS =
+            "admin_https:\n  cert_file: secrets/ledger.pem\n  key_file: secrets/ledger.key\n";
+
     private TestFleet() {}
 
     public static Path create(Path dir) throws IOException {

@@ -3,7 +3,6 @@ package org.tamberlane.admin.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +19,7 @@ import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.node.web.WebRequest;
 
 /**
  * One request, past its token check.
@@ -27,7 +27,7 @@ import org.tamberlane.campaign.json.Json;
  * @param actor the token's name
  * @param id the path's {@code {id}} segment
  */
-public record Call(HttpExchange exchange, String actor, String id, Query query, Reply reply, Admission.Ticket ticket) {
+public record Call(WebRequest request, String actor, String id, Query query, Reply reply, Admission.Ticket ticket) {
     private static final int MAX_JSON_MIB = 16;
 
     /** A body that takes longer than this to read is waiting for its sender. */
@@ -48,7 +48,7 @@ public record Call(HttpExchange exchange, String actor, String id, Query query, 
     }
 
     public Optional<String> header(String name) {
-        return Optional.ofNullable(exchange.getRequestHeaders().get(name)).map(values -> String.join(",", values));
+        return request.header(name);
     }
 
     /** The body's type in lower case, without its parameters. */

@@ -1,18 +1,17 @@
 package org.tamberlane.admin.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.web.WebRequest;
 
 /**
  * The other end of one call. It knows how long the call has waited for the client to send or take its next piece, and
  * can hang up. One thread at a time may read or write.
  */
 final class Client {
-    /** Also bounds the server's buffer, which grows to the largest write and lasts as long as the connection. */
+    /** Also bounds what the server copies at a time. */
     private static final int PIECE_BYTES = 32 << 10;
 
     private interface Transfer {
@@ -20,19 +19,19 @@ final class Client {
         int run() throws IOException;
     }
 
-    private final HttpExchange exchange;
-    private @Nullable Thread waiting;
+    private final WebRequest request;
+    private boolean waiting;
     private long waitingSinceNanos;
     private long waitedForPieceNanos;
     private int pieceBytes;
     private boolean dropped;
 
-    Client(HttpExchange exchange) {
-        this.exchange = exchange;
+    Client(WebRequest request) {
+        this.request = request;
     }
 
     InputStream request() {
-        InputStream in = exchange.getRequestBody();
+        InputStream in = request.body();
         return new InputStream() {
             @Override
             public int read() throws IOException {
@@ -47,13 +46,15 @@ final class Client {
         };
     }
 
-    /** {@code length} is as for {@link HttpExchange#sendResponseHeaders}. Closing the stream does nothing. */
+    /** {@code length} is as for {@link WebRequest#answer}. Closing the stream does nothing. */
     OutputStream answer(int status, long length) throws IOException {
-        await(() -> {
-            exchange.sendResponseHeaders(status, length);
-            return 0;
-        });
-        OutputStream out = exchange.getResponseBody();
+        OutputStream out;
+        begin();
+        try {
+            out = request.answer(status, length);
+        } finally {
+            end(0);
+        }
         return new OutputStream() {
             @Override
             public void write(int one) throws IOException {
@@ -82,14 +83,10 @@ final class Client {
         };
     }
 
-    /**
-     * An interrupt is the only way to close the server's socket from outside. It would close a file that the thread
-     * was reading too, so it is sent only during a transfer, and cleared before the transfer returns.
-     */
     synchronized void dropIfStalledFor(Duration time) {
-        if (waiting != null && waitedForPieceNanos + System.nanoTime() - waitingSinceNanos > time.toNanos()) {
+        if (waiting && waitedForPieceNanos + System.nanoTime() - waitingSinceNanos > time.toNanos()) {
             dropped = true;
-            waiting.interrupt();
+            request.hangUp();
         }
     }
 
@@ -108,20 +105,17 @@ final class Client {
         if (dropped) {
             throw new IOException("the client stalled while other calls waited");
         }
-        waiting = Thread.currentThread();
+        waiting = true;
         waitingSinceNanos = System.nanoTime();
     }
 
     private synchronized void end(int bytes) {
-        waiting = null;
+        waiting = false;
         waitedForPieceNanos += System.nanoTime() - waitingSinceNanos;
         pieceBytes += Math.max(bytes, 0);
         if (pieceBytes >= PIECE_BYTES) {
             pieceBytes = 0;
             waitedForPieceNanos = 0;
-        }
-        if (dropped) {
-            Thread.interrupted();
         }
     }
 }

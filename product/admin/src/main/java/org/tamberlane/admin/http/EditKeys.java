@@ -17,7 +17,7 @@ public final class EditKeys {
     /** The same at every node, if the same caller sends the same request under the same {@link #HEADER}. */
     public static long of(Call call, JsonNode body) {
         return call.header(HEADER)
-                .map(key -> String.join("\n", key, call.actor(), call.exchange().getRequestMethod(), body.toString()))
+                .map(key -> String.join("\n", key, call.actor(), call.request().method(), body.toString()))
                 .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits())
                 .orElseGet(EditKeys::fresh);
     }

@@ -1,6 +1,5 @@
 package org.tamberlane.admin.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.web.WebRequest;
 
 /**
  * An answer of unknown length to an HTTP/1.0 request, which is how nginx asks by default. HTTP/1.0 would end it by
@@ -25,13 +25,9 @@ final class Http10Body extends OutputStream {
     /** Well within the minute for which nginx and the commands wait for an answer to start. */
     private static final Duration MAX_GATHERING = Duration.ofSeconds(20);
 
-    private static final byte[] LINE_END = "\r\n".getBytes(US_ASCII);
-
     /** Sends the head of the answer. */
     interface Head {
-        OutputStream withLength(long bytes) throws IOException;
-
-        OutputStream chunked() throws IOException;
+        OutputStream send(long length) throws IOException;
     }
 
     private final Head head;
@@ -56,21 +52,14 @@ final class Http10Body extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        if (length == 0) {
-            return;
-        }
         if (chunks != null) {
-            chunks.write(chunkHead(length));
             chunks.write(bytes, offset, length);
-            chunks.write(LINE_END);
             return;
         }
         Channels.newOutputStream(gathered).write(bytes, offset, length);
         if (gathered.position() > MAX_GATHERED_BYTES || System.nanoTime() - startNanos > MAX_GATHERING.toNanos()) {
-            chunks = head.chunked();
-            chunks.write(chunkHead(gathered.position()));
+            chunks = head.send(WebRequest.UNKNOWN_LENGTH);
             sendGathered(chunks);
-            chunks.write(LINE_END);
         }
     }
 
@@ -81,13 +70,10 @@ final class Http10Body extends OutputStream {
         }
     }
 
-    /** Tells the client that the answer is whole. */
+    /** Once the answer is whole. */
     void finish() throws IOException {
         if (chunks == null) {
-            sendGathered(head.withLength(gathered.position()));
-        } else {
-            chunks.write(chunkHead(0));
-            chunks.write(LINE_END);
+            sendGathered(head.send(gathered.position()));
         }
     }
 
@@ -99,9 +85,5 @@ final class Http10Body extends OutputStream {
     private void sendGathered(OutputStream out) throws IOException {
         Channels.newInputStream(gathered.position(0)).transferTo(out);
         discard();
-    }
-
-    private static byte[] chunkHead(long bytes) {
-        return (Long.toHexString(bytes) + "\r\n").getBytes(US_ASCII);
     }
 }

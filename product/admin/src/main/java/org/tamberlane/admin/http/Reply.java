@@ -3,24 +3,24 @@ package org.tamberlane.admin.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.web.WebRequest;
 
 /** The answer to one request. */
 public final class Reply {
     private static final long MAX_DISCARDED_BYTES = 256L << 20;
 
-    private final HttpExchange exchange;
+    private final WebRequest request;
     private final Client client;
     private final Admission.Ticket ticket;
     private boolean started;
     private @Nullable Http10Body http10Body;
 
-    Reply(HttpExchange exchange, Client client, Admission.Ticket ticket) {
-        this.exchange = exchange;
+    Reply(WebRequest request, Client client, Admission.Ticket ticket) {
+        this.request = request;
         this.client = client;
         this.ticket = ticket;
         header("X-Content-Type-Options", "nosniff");
@@ -29,7 +29,7 @@ public final class Reply {
     }
 
     public void header(String name, String value) {
-        exchange.getResponseHeaders().set(name, value);
+        request.setAnswerHeader(name, value);
     }
 
     public void json(int status, JsonNode body) throws IOException {
@@ -37,12 +37,7 @@ public final class Reply {
     }
 
     public void send(int status, String contentType, byte[] body) throws IOException {
-        boolean bodiless = body.length == 0 || exchange.getRequestMethod().equals("HEAD");
-        OutputStream out = start(status, contentType, bodiless ? -1 : body.length);
-        if (!bodiless) {
-            out.write(body);
-            out.flush();
-        }
+        start(status, contentType, body.length).write(body);
     }
 
     /**
@@ -53,21 +48,10 @@ public final class Reply {
         if (ticket.lane() == Lane.READ) {
             ticket.moveTo(Lane.DOWNLOAD, 0);
         }
-        if (!exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
-            return start(200, contentType, 0);
+        if (!request.isHttp10()) {
+            return start(200, contentType, WebRequest.UNKNOWN_LENGTH);
         }
-        http10Body = new Http10Body(new Http10Body.Head() {
-            @Override
-            public OutputStream withLength(long bytes) throws IOException {
-                return start(200, contentType, bytes == 0 ? -1 : bytes);
-            }
-
-            @Override
-            public OutputStream chunked() throws IOException {
-                header("Transfer-Encoding", "chunked");
-                return start(200, contentType, 0);
-            }
-        });
+        http10Body = new Http10Body(length -> start(200, contentType, length));
         return http10Body;
     }
 
@@ -103,9 +87,7 @@ public final class Reply {
             header("Retry-After", "1");
         }
         send(problem.status().code(), "application/problem+json", line(problem.json()));
-        if (!exchange.getRequestMethod().equals("HEAD")) {
-            discardRequest();
-        }
+        discardRequest();
     }
 
     /** Many clients read no answer until they have sent everything, and closing on them would lose it. */
@@ -113,7 +95,7 @@ public final class Reply {
         byte[] scrap = new byte[8192];
         long discarded = 0;
         for (int count = 0; count >= 0 && discarded < MAX_DISCARDED_BYTES; discarded += count) {
-            count = exchange.getRequestBody().read(scrap);
+            count = request.body().read(scrap);
         }
     }
 

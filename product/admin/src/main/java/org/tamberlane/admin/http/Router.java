@@ -1,6 +1,5 @@
 package org.tamberlane.admin.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.node.config.AdminToken;
+import org.tamberlane.node.web.WebRequest;
 
 /** Finds a request's route, checks its token, waits for room in its lane, and turns failures into problem documents. */
 public final class Router {
@@ -32,41 +32,40 @@ public final class Router {
         this.tokens = tokens;
     }
 
-    public void handle(HttpExchange exchange) throws IOException {
-        var client = new Client(exchange);
+    public void handle(WebRequest request) throws IOException {
+        var client = new Client(request);
         Admission.Ticket ticket = admission.new Ticket(client);
-        var reply = new Reply(exchange, client, ticket);
+        var reply = new Reply(request, client, ticket);
         try {
             try {
-                dispatch(exchange, ticket, reply);
+                dispatch(request, ticket, reply);
                 reply.finish();
             } finally {
                 reply.release();
             }
         } catch (RuntimeException e) {
-            Problem problem = classify(exchange, e);
+            Problem problem = classify(request, e);
             if (reply.started()) {
                 // The server then drops the connection with no last chunk, which is how a client knows.
                 throw new IOException("the answer broke off: " + problem.detail(), e);
             }
             reply.refuse(problem);
         }
-        exchange.close();
     }
 
-    private void dispatch(HttpExchange exchange, Admission.Ticket ticket, Reply reply) throws IOException {
-        String path = Objects.toString(exchange.getRequestURI().getPath(), "");
+    private void dispatch(WebRequest request, Admission.Ticket ticket, Reply reply) throws IOException {
+        String path = request.path();
         List<Route> atPath =
                 routes.stream().filter(route -> route.match(path) != null).toList();
         Route route = atPath.stream()
-                .filter(candidate -> candidate.method().equals(exchange.getRequestMethod()))
+                .filter(candidate -> candidate.method().equals(request.method()))
                 .findFirst()
                 .orElseThrow(() -> noRoute(atPath, reply));
-        String actor = route.role() == null ? "" : authorize(exchange, route.role(), reply);
-        var query = Query.parse(exchange.getRequestURI().getRawQuery(), route.parameters());
+        String actor = route.role() == null ? "" : authorize(request, route.role(), reply);
+        var query = Query.parse(request.uri().getRawQuery(), route.parameters());
         ticket.moveTo(route.lane(), 0);
         route.handler()
-                .handle(new Call(exchange, actor, Objects.requireNonNull(route.match(path)), query, reply, ticket));
+                .handle(new Call(request, actor, Objects.requireNonNull(route.match(path)), query, reply, ticket));
     }
 
     private static Problem noRoute(List<Route> atPath, Reply reply) {
@@ -78,8 +77,8 @@ public final class Router {
         return new Problem(Status.METHOD_NOT_ALLOWED, "this path takes " + methods);
     }
 
-    private String authorize(HttpExchange exchange, AdminToken.Role needed, Reply reply) {
-        String header = Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    private String authorize(WebRequest request, AdminToken.Role needed, Reply reply) {
+        String header = request.header("Authorization").orElse("");
         boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
         AdminToken token = tokens.get().stream()
                 .filter(known -> bearer
@@ -93,6 +92,7 @@ public final class Router {
                     Status.UNAUTHORIZED,
                     bearer ? "this is not one of the fleet's admin tokens" : "send Authorization: Bearer TOKEN");
         }
+        request.keepConnection();
         if (token.role().compareTo(needed) < 0) {
             throw new Problem(
                     Status.FORBIDDEN,
@@ -102,15 +102,11 @@ public final class Router {
         return token.name();
     }
 
-    private static Problem classify(HttpExchange exchange, RuntimeException e) {
+    private static Problem classify(WebRequest request, RuntimeException e) {
         try {
             return Problem.of(e);
         } catch (RuntimeException bug) {
-            LOG.error(
-                    "{} {} failed",
-                    exchange.getRequestMethod(),
-                    exchange.getRequestURI().getRawPath(),
-                    bug);
+            LOG.error("{} {} failed", request.method(), request.uri().getRawPath(), bug);
             return new Problem(Status.INTERNAL_ERROR, "the call failed; this node's log has the cause");
         }
     }

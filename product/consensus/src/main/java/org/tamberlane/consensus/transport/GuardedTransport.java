@@ -39,10 +39,11 @@ import org.tamberlane.consensus.ReplicaSettings;
  * Ratis's gRPC transport with mutual TLS, and a {@link ShardGuard} on the way in and out. Peers are dialled at the
  * addresses in this replica's settings, not those in the log. Ratis's own client and admin calls are refused.
  */
-public final class GuardedTransport implements ServerFactory {
+public final class GuardedTransport implements ServerFactory, AutoCloseable {
     private final ReplicaSettings settings;
     private final Map<RaftGroupId, ShardGuard> guardsByGroup = new ConcurrentHashMap<>();
     private final Parameters parameters = new Parameters();
+    private final RaftPort port = new RaftPort();
     private @Nullable GrpcServicesImpl grpc;
 
     public GuardedTransport(ReplicaSettings settings) {
@@ -59,6 +60,7 @@ public final class GuardedTransport implements ServerFactory {
         RaftConfigKeys.Rpc.setType(properties, getRpcType());
         ReplicaSettings.Tls tls = settings.tls();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.peers(), true));
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, port);
         parameters.put(getRpcType().name(), this, GuardedTransport.class);
         return parameters;
     }
@@ -93,6 +95,12 @@ public final class GuardedTransport implements ServerFactory {
         RaftServer inbound = intercept(RaftServer.class, (method, arguments) -> receive(server, method, arguments));
         grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(inbound);
         return intercept(RaftServerRpc.class, this::send);
+    }
+
+    /** After the server. */
+    @Override
+    public void close() {
+        port.close();
     }
 
     GrpcServicesImpl grpc() {

@@ -154,7 +154,8 @@ public final class ShardGuard {
             }
             appendedNanos = System.nanoTime();
             heardLeader = true;
-            return server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request)).thenApply(this::durably);
+            return server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request))
+                    .thenApply(this::durably);
         } finally {
             appending.readLock().unlock();
         }

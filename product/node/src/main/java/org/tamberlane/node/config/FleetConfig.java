@@ -1,5 +1,6 @@
 package org.tamberlane.node.config;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,18 @@ public record FleetConfig(
                 .findFirst()
                 .orElseThrow(() -> unknown(
                         "region", name, regions.stream().map(RegionConfig::name).toList()));
+    }
+
+    /** Whether this node's admin API would take tokens in clear from other machines. */
+    public boolean exposesAdminTokens(LedgerConfig ledger) {
+        InetAddress address = ledger.listenOn(ledger.httpPort()).resolve().getAddress();
+        return adminHttps == null && (address == null || !address.isLoopbackAddress());
+    }
+
+    public static String plainAdminRefusal(LedgerConfig ledger) {
+        return "admin_https: " + ledger.name() + " listens on " + ledger.listen()
+                + ", where admin tokens would cross the network in clear. It starts only with admin_https set,"
+                + " or with --admin-plain-http";
     }
 
     public LedgerConfig ledger(String name) {

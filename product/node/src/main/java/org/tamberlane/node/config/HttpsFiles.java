@@ -1,9 +1,7 @@
 package org.tamberlane.node.config;
 
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -11,7 +9,6 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.tls.Pem;
@@ -32,14 +29,15 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
         return Pem.expiryOf(chain());
     }
 
-    /** For the JDK's own server. */
-    public SSLContext load() {
-        return ((JdkSslContext) load(SslProvider.JDK)).context();
-    }
-
     /** With BoringSSL where Netty bundles it, which leaves far less garbage than the JDK's engine. */
     public SslContext loadForNetty() {
-        return load(SslContext.defaultServerProvider());
+        List<X509Certificate> chain = chain();
+        PrivateKey key = Pem.key(setting + ".key_file", keyFile, chain.getFirst());
+        try {
+            return SslContextBuilder.forServer(key, chain).build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UserError(setting + ": " + e.getMessage(), e);
+        }
     }
 
     private List<X509Certificate> chain() {
@@ -50,15 +48,5 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
             }
         }
         return Pem.certificates(setting + ".cert_file", certFile);
-    }
-
-    private SslContext load(SslProvider provider) {
-        List<X509Certificate> chain = chain();
-        PrivateKey key = Pem.key(setting + ".key_file", keyFile, chain.getFirst());
-        try {
-            return SslContextBuilder.forServer(key, chain).sslProvider(provider).build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new UserError(setting + ": " + e.getMessage(), e);
-        }
     }
 }

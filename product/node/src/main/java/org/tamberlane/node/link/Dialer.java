@@ -1,7 +1,7 @@
 package org.tamberlane.node.link;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.Address;
 
 /** Keeps one link open to one address. Any thread may use it. */
-@SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, and that is watched.
+@SuppressWarnings("FutureReturnValueIgnored") // Failures are watched.
 public final class Dialer implements AutoCloseable {
     private static final long REDIAL_MILLIS = 200;
 
@@ -67,8 +67,15 @@ public final class Dialer implements AutoCloseable {
                 connectLater();
                 return;
             }
-            Channel channel = bootstrap.connect(resolved).channel();
-            channel.closeFuture().addListener(_ -> connectLater());
+            ChannelFuture attempt = bootstrap.connect(resolved);
+            attempt.addListener(_ -> {
+                if (attempt.isSuccess()) {
+                    attempt.channel().closeFuture().addListener(_ -> connectLater());
+                } else {
+                    // There may be no channel to close, as when the process is out of files.
+                    connectLater();
+                }
+            });
         });
     }
 

@@ -39,16 +39,19 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
 
     private final Channel channel;
     private final LinkListener listener;
+    private final Runnable onAdmitted;
     private boolean open;
     private volatile @Nullable Role role;
 
-    private FramedLink(Channel channel, LinkListener listener) {
+    private FramedLink(Channel channel, LinkListener listener, Runnable onAdmitted) {
         this.channel = channel;
         this.listener = listener;
+        this.onAdmitted = onAdmitted;
     }
 
-    static void install(Channel channel, SslContext tls, LinkListener listener) {
-        FramedLink link = new FramedLink(channel, listener);
+    /** {@code onAdmitted} runs once the peer has shown its certificate. */
+    static void install(Channel channel, SslContext tls, LinkListener listener, Runnable onAdmitted) {
+        FramedLink link = new FramedLink(channel, listener, onAdmitted);
         channel.config().setWriteBufferWaterMark(QUEUE_BYTES);
         channel.pipeline()
                 .addLast(
@@ -120,6 +123,7 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
         role = CertificateNames.roleOf((X509Certificate) session.getPeerCertificates()[0])
                 .orElseThrow();
         open = true;
+        onAdmitted.run();
         LOG.info("Link with the {} at {} is up", role, peer());
         listener.opened(this);
     }

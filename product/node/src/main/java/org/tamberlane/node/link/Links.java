@@ -1,21 +1,17 @@
 package org.tamberlane.node.link;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -23,6 +19,8 @@ import javax.net.ssl.TrustManager;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.port.ConnectionLimit;
+import org.tamberlane.node.port.Port;
 import org.tamberlane.node.tls.NodeCertificate;
 
 /**
@@ -64,17 +62,11 @@ public final class Links implements AutoCloseable {
 
     /** Accepts links from now until {@link #close}, and returns the port. */
     public int listen(Address address, LinkListener listener) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(initializer(serverTls, listener))
-                .bind(address.resolve())
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new UserError(
-                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
-        }
-        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+        return Port.open(
+                address,
+                loop,
+                ConnectionLimit.ofFiles(1.0 / 2, 8192),
+                (channel, place) -> FramedLink.install(channel, serverTls, listener, place::keep));
     }
 
     /** Keeps a link open to that address, dialling again whenever it is lost. */
@@ -87,16 +79,16 @@ public final class Links implements AutoCloseable {
                         .group(loop)
                         .channel(NioSocketChannel.class)
                         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                        .handler(initializer(clientTls, own)));
+                        .handler(initializer(own)));
         dialer.connect();
         return dialer;
     }
 
-    private static ChannelInitializer<Channel> initializer(SslContext tls, LinkListener listener) {
+    private ChannelInitializer<Channel> initializer(LinkListener listener) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                FramedLink.install(channel, tls, listener);
+                FramedLink.install(channel, clientTls, listener, () -> {});
             }
         };
     }

@@ -40,7 +40,7 @@ final class FleetCheck {
         this.fleet = fleet;
         for (Role role : roles) {
             attempt(() -> checkTls(role, role == Role.LEDGER ? RaftHosts.of(fleet, ledgers) : Set.of()));
-            HttpsFiles.of(fleet, role).ifPresent(https -> attempt(() -> checkHttps(role, https)));
+            HttpsFiles.of(fleet, role).ifPresent(https -> attempt(() -> checkHttps(https)));
             fleet.secretsOf(role).forEach(secret -> attempt(secret::text));
         }
         for (StartCheck start : ServiceLoader.load(StartCheck.class)) {
@@ -49,6 +49,10 @@ final class FleetCheck {
             }
         }
         weighLayout();
+        fleet.ledgers().stream()
+                .filter(fleet::exposesAdminTokens)
+                .findFirst()
+                .ifPresent(ledger -> warnings.add(FleetConfig.plainAdminRefusal(ledger)));
     }
 
     /** What would keep a node from working on this machine. */
@@ -82,12 +86,8 @@ final class FleetCheck {
                 .ifPresent(warnings::add);
     }
 
-    private void checkHttps(Role role, HttpsFiles https) {
-        if (role == Role.BIDDER) {
-            https.loadForNetty();
-        } else {
-            https.load();
-        }
+    private void checkHttps(HttpsFiles https) {
+        https.loadForNetty();
         String certificate = https.setting() + ".cert_file: " + https.certFile();
         if (https.expiry().isBefore(Instant.now())) {
             throw new UserError(certificate + " expired at " + https.expiry());

@@ -3,6 +3,12 @@ package org.tamberlane.node.link;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -103,6 +109,23 @@ class LinksTest {
 
         dialer.close();
         assertThat(atClient.opened.poll(1, SECONDS)).isNull();
+    }
+
+    @Test
+    void dialsAgainAfterItCouldNotMakeASocket() throws InterruptedException {
+        var attempts = new Semaphore(0);
+        ChannelFactory<Channel> outOfFiles = () -> {
+            attempts.release();
+            throw new ChannelException("Too many open files");
+        };
+        var loop = (EventLoop) client.thread();
+        var bootstrap =
+                new Bootstrap().group(loop).channelFactory(outOfFiles).handler(new ChannelInboundHandlerAdapter());
+
+        try (var dialer = new Dialer(address, atClient, loop, _ -> bootstrap)) {
+            dialer.connect();
+            assertThat(attempts.tryAcquire(3, 30, SECONDS)).isTrue();
+        }
     }
 
     @Test

@@ -71,6 +71,12 @@ class ConfigCommandTest {
     }
 
     @Test
+    void warnsOfAdminTokensInClearOffLoopback() throws IOException {
+        TestFleet.edit(file, TestFleet.ADMIN_HTTPS, "");
+        assertThat(run("check")).contains("warning: admin_https: ", "--admin-plain-http");
+    }
+
+    @Test
     void keygenRenewsACertificateAndKeepsEverythingElse() throws IOException {
         String authority = Files.readString(secret("ca.pem"));
         String signingKey = Files.readString(secret("signing-1"));
@@ -175,8 +181,7 @@ class ConfigCommandTest {
 
     @Test
     void noticesAnHttpsKeyOfAnotherCertificate() throws IOException {
-        TestFleet.edit(
-                file, "\ntls:", "\nadmin_https: {cert_file: secrets/ledger.pem, key_file: secrets/broker.key}\ntls:");
+        TestFleet.edit(file, "key_file: secrets/ledger.key", "key_file: secrets/broker.key");
 
         assertThat(run("check")).contains("admin_https.key_file: ", "is not the key");
     }

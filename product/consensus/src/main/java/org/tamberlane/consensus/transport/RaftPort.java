@@ -1,0 +1,87 @@
+package org.tamberlane.consensus.transport;
+
+import java.net.SocketAddress;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.thirdparty.io.grpc.Attributes;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.ServerTransportFilter;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.netty.channel.Channel;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.epoll.Epoll;
+import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.apache.ratis.util.NettyUtils;
+import org.tamberlane.node.port.ConnectionLimit;
+
+/** Holds the connections to gRPC's port to a {@link ConnectionLimit}. A replica's certificate is their key. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RaftPort implements GrpcServices.Customizer, AutoCloseable {
+    /** A peer that redialled during a partition leaves a connection behind, which must not keep its place for hours. */
+    private static final long PING_SECONDS = 30;
+
+    private final ConnectionLimit limit = ConnectionLimit.ofFiles(1.0 / 16, 512);
+    private final Map<SocketAddress, ConnectionLimit.Place> placesByPeer = new ConcurrentHashMap<>();
+
+    /** One thread accepts and closes, so that it can't get ahead of itself. */
+    private final EventLoopGroup loop = NettyUtils.newEventLoopGroup("raft", 1, true);
+
+    @Override
+    public NettyServerBuilder customize(NettyServerBuilder builder, EnumSet<GrpcServices.Type> types) {
+        return builder.channelFactory(this::newListener)
+                .bossEventLoopGroup(loop)
+                .workerEventLoopGroup(loop)
+                .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
+                .addTransportFilter(new ServerTransportFilter() {
+                    @Override
+                    public Attributes transportReady(Attributes attributes) {
+                        ConnectionLimit.Place place = placesByPeer.get(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+                        if (place != null) {
+                            place.keep();
+                        }
+                        return attributes;
+                    }
+                });
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private ServerChannel newListener() {
+        // The same choice as for the loop.
+        ServerChannel listener = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        listener.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+                Channel channel = (Channel) accepted;
+                CompletableFuture<Void> dropped = admit(channel);
+                context.fireChannelRead(channel);
+                // Only now is it registered. It is closed beneath TLS and HTTP/2, which would wait for the peer.
+                dropped.thenRun(() -> channel.unsafe().close(channel.voidPromise()));
+            }
+        });
+        return listener;
+    }
+
+    private CompletableFuture<Void> admit(Channel channel) {
+        SocketAddress peer = channel.remoteAddress();
+        var dropped = new CompletableFuture<Void>();
+        ConnectionLimit.Place place = limit.admit(() -> dropped.complete(null));
+        placesByPeer.put(peer, place);
+        channel.closeFuture().addListener(_ -> {
+            place.leave();
+            placesByPeer.remove(peer, place);
+        });
+        return dropped;
+    }
+}

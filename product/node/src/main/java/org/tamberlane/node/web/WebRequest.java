@@ -1,0 +1,198 @@
+package org.tamberlane.node.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its answer. One thread at a time may read or write, and both wait for the client. */
+public final class WebRequest {
+    /** The length of an answer that is sent in chunks, whichever version of HTTP was asked in. */
+    public static final long UNKNOWN_LENGTH = -1;
+
+    private static final int CHUNK_BYTES = 16 << 10;
+
+    /** A body that was left unread is skipped up to this size. Past it, the connection closes. */
+    private static final int MOST_SKIPPED_BYTES = 64 << 10;
+
+    private final WebConnection connection;
+    private final HttpRequest head;
+    private final URI uri;
+    private final HttpResponse answerHead = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    private final Body body = new Body();
+    private @Nullable OutputStream chunks;
+    private boolean answered;
+
+    WebRequest(WebConnection connection, HttpRequest head, URI uri) {
+        this.connection = connection;
+        this.head = head;
+        this.uri = uri;
+    }
+
+    public String method() {
+        return head.method().name();
+    }
+
+    /** Decoded. */
+    public String path() {
+        return Objects.toString(uri.getPath(), "");
+    }
+
+    public URI uri() {
+        return uri;
+    }
+
+    public boolean isHttp10() {
+        return head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    }
+
+    /** Repeated headers are joined by commas. */
+    public Optional<String> header(String name) {
+        List<String> values = head.headers().getAll(name);
+        return values.isEmpty() ? Optional.empty() : Optional.of(String.join(",", values));
+    }
+
+    public InputStream body() {
+        return body;
+    }
+
+    /** The client has shown a key, so no newcomer takes this connection's place. */
+    public void keepConnection() {
+        connection.keep();
+    }
+
+    /** Makes a read or write that waits for the client fail. Any thread may call it. */
+    public void hangUp() {
+        connection.hangUp();
+    }
+
+    public void setAnswerHeader(String name, String value) {
+        answerHead.headers().set(name, value);
+    }
+
+    public void answerText(int status, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        setAnswerHeader("Content-Type", "text/plain; charset=utf-8");
+        answer(status, bytes.length).write(bytes);
+    }
+
+    /** Starts the answer. One of unknown length is whole once the handler returns. Closing the stream does nothing. */
+    public OutputStream answer(int status, long length) throws IOException {
+        answerHead.setStatus(HttpResponseStatus.valueOf(status));
+        answerHead.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
+        HttpUtil.setKeepAlive(answerHead, keepsAlive());
+        if (length == UNKNOWN_LENGTH) {
+            HttpUtil.setTransferEncodingChunked(answerHead, true);
+        } else {
+            HttpUtil.setContentLength(answerHead, length);
+        }
+        boolean isHead = method().equals("HEAD");
+        if (isHead || length == 0) {
+            HttpUtil.setTransferEncodingChunked(answerHead, false);
+            connection.queue(answerHead);
+            connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
+            answered = true;
+            return OutputStream.nullOutputStream();
+        }
+        if (length != UNKNOWN_LENGTH) {
+            connection.queue(answerHead);
+            return new Content(length);
+        }
+        connection.send(answerHead);
+        chunks = new BufferedOutputStream(new Content(Long.MAX_VALUE), CHUNK_BYTES);
+        return chunks;
+    }
+
+    /** Once the handler has returned. Says whether the connection can take another request. */
+    boolean finish() throws IOException {
+        if (chunks != null) {
+            chunks.flush();
+            connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
+            answered = true;
+        }
+        return answered && body.readNBytes(MOST_SKIPPED_BYTES).length < MOST_SKIPPED_BYTES && keepsAlive();
+    }
+
+    private boolean keepsAlive() {
+        return !isHttp10() && HttpUtil.isKeepAlive(head);
+    }
+
+    private final class Body extends InputStream {
+        private WebConnection.Piece piece = new WebConnection.Piece(new byte[0], false);
+        private int position;
+
+        @Override
+        public int read() throws IOException {
+            return hasMore() ? Byte.toUnsignedInt(piece.bytes()[position++]) : -1;
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            if (length == 0) {
+                return 0;
+            }
+            if (!hasMore()) {
+                return -1;
+            }
+            int count = Math.min(length, piece.bytes().length - position);
+            System.arraycopy(piece.bytes(), position, into, offset, count);
+            position += count;
+            return count;
+        }
+
+        private boolean hasMore() throws IOException {
+            while (position == piece.bytes().length && !piece.isLast()) {
+                piece = connection.read();
+                position = 0;
+            }
+            return position < piece.bytes().length;
+        }
+    }
+
+    private final class Content extends OutputStream {
+        private long bytesLeft;
+
+        Content(long length) {
+            bytesLeft = length;
+        }
+
+        @Override
+        public void write(int one) throws IOException {
+            write(new byte[] {(byte) one}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (length > bytesLeft) {
+                throw new IllegalStateException("the answer is longer than its head says");
+            }
+            if (length > 0) {
+                ByteBuf copy = Unpooled.copiedBuffer(bytes, offset, length);
+                bytesLeft -= length;
+                answered = bytesLeft == 0;
+                connection.send(answered ? new DefaultLastHttpContent(copy) : new DefaultHttpContent(copy));
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.tamberlane.node.web;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.port.ConnectionLimit;
+import org.tamberlane.node.port.Port;
+
+/** The HTTP/1.1 server behind the status pages and the admin API. Each connection's requests run on a virtual thread. */
+public final class WebServer implements AutoCloseable {
+    /** May block. If it throws, the connection is dropped, which shows the client that the answer is not whole. */
+    public interface Handler {
+        void handle(WebRequest request) throws IOException;
+    }
+
+    private final @Nullable SslContext tls;
+    private final ConnectionLimit limit;
+
+    /** A longer prefix comes before those that it extends. */
+    private final Map<String, Handler> handlersByPrefix = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+
+    private final EventLoopGroup loop =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("web", true), NioIoHandler.newFactory());
+
+    public WebServer(@Nullable SslContext tls, ConnectionLimit limit) {
+        this.tls = tls;
+        this.limit = limit;
+    }
+
+    /** Serves the paths that start with this, unless a longer prefix fits. */
+    public void mount(String prefix, Handler handler) {
+        handlersByPrefix.put(prefix, handler);
+    }
+
+    /** Returns the port. */
+    public int listen(Address address) {
+        return Port.open(address, loop, limit, (channel, place) -> {
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            }
+            WebConnection.serve(channel, place, this::route);
+        });
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private void route(WebRequest request) throws IOException {
+        for (Map.Entry<String, Handler> mounted : handlersByPrefix.entrySet()) {
+            if (request.path().startsWith(mounted.getKey())) {
+                mounted.getValue().handle(request);
+                return;
+            }
+        }
+        request.answerText(404, "there is nothing at this path\n");
+    }
+}

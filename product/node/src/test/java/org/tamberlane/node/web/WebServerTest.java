@@ -1,0 +1,88 @@
+package org.tamberlane.node.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.port.ConnectionLimit;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WebServerTest {
+    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> 3));
+    private int port;
+
+    @BeforeEach
+    void listen() {
+        server.mount(
+                "/count",
+                request -> request.answerText(
+                        200, "<" + request.body().transferTo(OutputStream.nullOutputStream()) + ">"));
+        port = server.listen(new Address("127.0.0.1", 0));
+    }
+
+    @AfterEach
+    void close() {
+        server.close();
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAfterTheClientHasStoppedSending() throws IOException {
+        String large = "x".repeat(3 << 20);
+
+        assertThat(ask("POST /count HTTP/1.1\r\nContent-Length: " + large.length() + "\r\n\r\n" + large
+                        + "POST /other HTTP/1.1\r\nContent-Length: 2\r\n\r\nab"
+                        + "HEAD /count HTTP/1.1\r\n\r\n"
+                        + "POST /count HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"
+                        + "1\r\na\r\n".repeat(5_000) + "0\r\n\r\n"))
+                .containsSubsequence("200 OK", "<3145728>", "404 Not Found", "200 OK", "100 Continue", "<5000>")
+                .doesNotContain("<0>");
+    }
+
+    @Test
+    void refusesWhatIsNotARequestAndNeverTakesHalfABodyForAWholeOne() throws IOException {
+        assertThat(ask("GET /a b c d\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(ask("GET /%zz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(ask("POST /count HTTP/1.1\r\nContent-Length: 5\r\n\r\nab")).isEmpty();
+        assertThat(ask("POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\nzz\r\n"))
+                .isEmpty();
+    }
+
+    @Test
+    void aCallUnderAKeyOutlastsACrowd() throws Exception {
+        var keyShown = new Semaphore(0);
+        server.mount("/keyed", request -> {
+            request.keepConnection();
+            keyShown.release();
+            request.answerText(200, new String(request.body().readAllBytes(), UTF_8));
+        });
+        try (var keyed = new Socket("127.0.0.1", port)) {
+            keyed.getOutputStream().write("POST /keyed HTTP/1.0\r\nContent-Length: 4\r\n\r\n".getBytes(UTF_8));
+            keyShown.acquire();
+            try (var oldest = new Socket("127.0.0.1", port);
+                    var _ = new Socket("127.0.0.1", port)) {
+                assertThat(ask("GET /count HTTP/1.1\r\n\r\n")).endsWith("<0>");
+                oldest.setSoTimeout(20_000);
+                assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+            }
+            keyed.getOutputStream().write("kept".getBytes(UTF_8));
+
+            assertThat(new String(keyed.getInputStream().readAllBytes(), UTF_8)).endsWith("kept");
+        }
+    }
+
+    private String ask(String requests) throws IOException {
+        try (var socket = new Socket("127.0.0.1", port)) {
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
