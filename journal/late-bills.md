@@ -1,5 +1,7 @@
 # An exchange that bills late
 
+How a win is corrected, and what money waits for that, is now in [wins whose price can still change](correctable-wins.md).
+
 ## The problem
 
 With every `burl` six minutes after its bid, a $5 campaign was billed $18.85 in half an hour, and it never stopped. Its money lapsed after five

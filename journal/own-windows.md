@@ -1,5 +1,7 @@
 # Closing each period by its own window
 
+Each period has one window and closes by it. From format 5, the bids of a new window are [stamped in periods of their own](#periods-of-their-own).
+
 ## The problem
 
 Periods closed in order. So a `win_window` of 1800 s that stood for four seconds held all newer money for half an hour: a lease
@@ -40,7 +42,25 @@ seconds, under which no wrong wait is overdue: it noticed none of the three muta
 - **An upgrade** may come while newer periods are already overdue. Closing those at once would surprise bidders that have not claimed for them,
   so the periods from before the upgrade close in order.
 
+## Periods of their own
+
+Stamps run up to 5 s ahead and settle in periods of 5 s, so at first a period could hold bids of both windows, and waited for the longer. Money that was bid 0.5 s before
+a raise was still held a minute later in 20 of 20 phases of the period, and the check of the promises met that on a real fleet.
+
+| Option | Outcome |
+|---|---|
+| Tokens and reports name their expiry | Not built. It changes every token and report, and the old rules must stay for old logs. Reports would still merge two windows' money |
+| Permits go on naming the old window until their stamps reach the next period | Not built. A change would take up to 10 s to show, and a short one might never |
+| Move the permits' own stamps ahead | Wrong. Votes and claims use them as a clock |
+| **The terms name the first stamp of the window, and no bid takes an older one** | Chosen. A stamp need only be an upper bound, so it can jump to the next period that no old permit reaches |
+
+This is settling by expiry in all but name: a bid's stamp says when its money lapses. A broker reports all its used money as soon as it hears of a change, so that it is not merged with later bids.
+After a shortening, what accounts have unspent is set aside when the last long permit runs out, after 5 s, and no longer at the end of its period.
+
+Each change moves the first stamp on by a period, so it must be bounded. We first let a third quick change share a period with the second. Nine of 300 `WINDOWS` seeds then freed
+money early, as that period still took bids after it had been set aside. Such a change now waits for its turn, which takes at most 5 s.
+
 ## What it does not do
 
-Stamps run up to 5 s ahead and settle in periods of 5 s, so money that is leased within 10 s of a longer window waits for it. A dead bidder's
+A report has one stamp. So what an account bid in about the last 0.3 s before a raise can be reported together with later bids, and wait with them. A dead bidder's
 money belongs to its broker's lease, and waits for the window under which the broker reports it.

@@ -1,5 +1,7 @@
 # Wins that outlast the horizon in a spool
 
+How a win is corrected, and what money waits for that, is now in [wins whose price can still change](correctable-wins.md).
+
 ## The problem
 
 The ledger tells repeats by bitmaps, which it drops at the horizon. A bidder that was cut off for longer forwarded its spool, got "gone" for every win, and deleted it.

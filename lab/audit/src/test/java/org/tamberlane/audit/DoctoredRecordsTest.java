@@ -176,6 +176,8 @@ class DoctoredRecordsTest {
                         WINS_CHARGED_ONCE,
                         VIOLATED,
                         s -> corrected(s, "unpriced", -PRICE / 4, -PRICE / 4)),
+                story("zero, then its price", WINS_CHARGED_ONCE, HELD, s -> zeroThenPrice(s, PRICE)),
+                story("a timely win written off after a zero", WINS_CHARGED_ONCE, VIOLATED, s -> zeroThenPrice(s, 0)),
                 story("corrected though priced", WINS_CHARGED_ONCE, VIOLATED, s -> corrected(s, "late", -PRICE / 2)),
                 story("never won", WINS_CHARGED_ONCE, VIOLATED, s -> s.log(s.bid(1), PRICE, PRICE)),
                 story("at another price", WINS_CHARGED_ONCE, VIOLATED, s -> timelyWin(s, PRICE / 2, PRICE, PRICE)),
@@ -362,6 +364,13 @@ class DoctoredRecordsTest {
         }
     }
 
+    private static void zeroThenPrice(Story story, long charged) {
+        Bid bid = story.wonBid(1);
+        story.notice(WIN, bid, PRICE, 2, 204);
+        story.log(bid, 0, 0);
+        story.log(bid, PRICE, charged, "correction");
+    }
+
     private static void lateWin(Story story, int status, long charged) {
         Bid bid = story.wonBid(1);
         story.notice(WIN, bid, PRICE, 99, status);
@@ -424,7 +433,7 @@ class DoctoredRecordsTest {
                     .containsOnly(expected != VIOLATED && expected != UNDECIDED);
             assertThat(summarised.violated()).as("%s%n%s", name, summarised).isEqualTo(expected == VIOLATED);
             // Only the whole record lists a timely win, and so can blame its write-off rather than its charge.
-            Rule blamed = name.equals("a timely win") ? WRITE_OFFS_JUSTIFIED : rule;
+            Rule blamed = name.startsWith("a timely win") ? WRITE_OFFS_JUSTIFIED : rule;
             assertThat(whole.finding(blamed).verdict())
                     .as("%s%n%s", name, whole)
                     .isEqualTo(expected);

@@ -44,20 +44,30 @@ public record RecordedWin(
 
     /** Whether a further notice could change it. */
     public boolean isCorrectable() {
-        return unpriced() || lacksMultiplier() || isWrittenOffAsLate();
+        return mayBeRepriced() || isWrittenOffAsLate();
     }
 
+    public boolean mayBeRepriced() {
+        return unpriced() || lacksMultiplier();
+    }
+
+    /** The part of its price that was written off, since it came after its window or a final loss. */
+    public long uncoveredNanoUsd() {
+        return priceNanoUsd() - chargedNanoUsd;
+    }
+
+    /** A win that came in time can be too, if the notice that raised its price did not. */
     public boolean isWrittenOffAsLate() {
-        return timing == Timing.AFTER_WINDOW && chargedNanoUsd < priceNanoUsd();
+        return timing != Timing.AFTER_LOSS && uncoveredNanoUsd() > 0;
     }
 
     public Totals totals() {
-        long uncovered = priceNanoUsd() - chargedNanoUsd;
+        long uncovered = uncoveredNanoUsd();
         return new Totals(
                 chargedNanoUsd,
                 aboveBidNanoUsd,
                 timing == Timing.AFTER_LOSS ? uncovered : 0,
-                timing == Timing.AFTER_WINDOW ? uncovered : 0,
+                timing == Timing.AFTER_LOSS ? 0 : uncovered,
                 1,
                 timing == Timing.IN_WINDOW ? 0 : 1);
     }

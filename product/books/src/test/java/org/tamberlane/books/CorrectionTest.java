@@ -92,12 +92,36 @@ class CorrectionTest {
     }
 
     @Test
-    void aWinThatWasChargedForLessThanItsBidIsRaisedOnlyWithinTheBudget() {
+    void aWinThatWasChargedForLessThanItsBidIsRaisedFromItsBidsMoney() {
         unpriced(HALF);
         story.put(Story.campaign(0));
         story.win(bid, 1);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 0));
+    }
 
-        assertThat(story.spend().totals()).isEqualTo(new Totals(HALF, HALF, 0, 0, 1, 0));
+    @Test
+    void aZeroAfterAnUnpricedWinKeepsTheMoneyThoughItsAccountIsGone() throws IOException {
+        unpriced(DOLLAR);
+        story.put(Story.campaign(0));
+        assertThat(story.book().accounts()).isEmpty();
+        withoutMultiplier(0);
+        assertThat(story.held()).isEqualTo(1);
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        story.win(bid, 0.5);
+        assertThat(story.charged()).isEqualTo(0.5);
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aPriceAfterTheWindowIsWrittenOffAsLateAndCountsAgainstTheBudget() {
+        withoutMultiplier(0);
+        story.pass(Story.UNTIL_CLOSED, holder);
+        assertThat(story.held()).isZero();
+        holder.want(2);
+        story.win(bid, 1);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR, 1, 0));
+        holder.returned = 1;
+        assertThat(holder.want(3).granted).isEqualTo(2);
     }
 
     @Test

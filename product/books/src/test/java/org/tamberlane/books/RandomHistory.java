@@ -184,7 +184,7 @@ final class RandomHistory {
                     account.returned = recalled ? account.granted - account.used : 0;
                     account.wanted = account.granted + (recalled ? 0 : random.nextInt(3) * DOLLAR);
                     account.reportedUsed = recalled || random.nextInt(4) == 0 ? account.used : account.reportedUsed;
-                    long stampMillis = last.permit().stampMillis();
+                    long stampMillis = bidStampMillis(last);
                     reports.add(new Report(
                             0, generation, account.reportedUsed, account.returned, account.wanted, false, stampMillis));
                     allotments.add(new Allotment(0, generation, account.wanted, Long.MAX_VALUE));
@@ -212,7 +212,7 @@ final class RandomHistory {
                         Terms.bidderLease(lease, 0),
                         0,
                         nextBid++,
-                        under.permit().stampMillis(),
+                        bidStampMillis(under),
                         DOLLAR,
                         1_000_000,
                         0,
@@ -227,6 +227,10 @@ final class RandomHistory {
                     outcomes.add(new Outcome(bid, ledgerMillis() + delayMillis));
                 }
             }
+        }
+
+        private static long bidStampMillis(Reply reply) {
+            return Math.max(reply.permit().stampMillis(), reply.terms().windowFromMillis());
         }
 
         private Account account(int generation) {

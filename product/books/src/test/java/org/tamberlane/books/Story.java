@@ -241,7 +241,8 @@ final class Story {
             Message answer = ((Result.Answer) apply(new Command.Renew("broker", renewal, List.of(all)))).message();
             if (answer instanceof Reply reply && !deaf) {
                 lastReply = sequence;
-                stampMillis = reply.permit().loggedStampMillis();
+                stampMillis = Math.max(
+                        reply.permit().loggedStampMillis(), reply.terms().windowFromMillis());
                 epoch = reply.terms().epoch();
                 reply.grants().forEach(grant -> granted = grant.grantedNanoUsd() / DOLLAR);
                 reply.listings().forEach(each -> listingsSeen = each.sequence());

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.Terms;
@@ -30,6 +32,32 @@ class WindowChangeTest {
 
     private Story story = new Story(100);
     private Story.Holder holder = story.holder().want(0);
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000, 2_000, 3_000, 4_000, 4_999})
+    void moneyThatWasBidJustBeforeTheWindowIsRaisedDoesNotWaitForIt(long phaseMillis) {
+        setWindow(10);
+        story.pass(20_000 + phaseMillis, holder);
+        holder.want(2).bid();
+        holder.renew();
+        setWindow(1_800);
+        holder.renew();
+        Bid later = holder.bid();
+        story.pass(UNTIL_RETURNED, holder);
+        assertThat(story.held()).isEqualTo(1);
+        story.pass(1_800_000 - UNTIL_RETURNED, holder);
+        story.win(later, 1);
+        assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
+    }
+
+    @Test
+    void stampsStayNearLedgerTimeHoweverOftenTheWindowChanges() {
+        for (int seconds = 10; seconds < 30; seconds++) {
+            setWindow(seconds);
+        }
+        Bid bid = holder.want(1).bid();
+        assertThat(bid.stampMillis()).isLessThanOrEqualTo(Terms.MOST_STAMP_LEAD_MILLIS);
+    }
 
     @Test
     void aLaterLeaseThatDiesReturnsItsMoneyAfterTheShortWindow() {

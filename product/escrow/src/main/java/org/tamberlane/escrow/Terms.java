@@ -16,6 +16,9 @@ public final class Terms {
     /** How long a broker may go on asking them after a renewal through the log, which is how long an election may take. */
     public static final long BROKER_PERMIT_MILLIS = 5_000;
 
+    /** How far a bid's stamp can be ahead of ledger time, just after the win window has changed. */
+    public static final long MOST_STAMP_LEAD_MILLIS = 15_000;
+
     /** A lease that goes this long without a renewal has expired for good. */
     public static final long LEASE_MILLIS = 10_000;
 

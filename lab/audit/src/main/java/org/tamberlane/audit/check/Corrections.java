@@ -20,7 +20,7 @@ final class Corrections {
     void read(WinLine line) {
         if (line.has("correction")) {
             correct(line);
-        } else if (!(line.has("unpriced") || (line.has("late") && line.writtenOff() > 0))
+        } else if (!(mayBeRepriced(line) || (line.has("late") && line.writtenOff() > 0))
                 || correctableByBidId.putIfAbsent(line.bidId(), line) != null) {
             wins.accept(line);
         }
@@ -30,14 +30,14 @@ final class Corrections {
         correctableByBidId.values().forEach(wins);
     }
 
-    /** Only a missing price may be replaced, and only once. Any other correction charges what was written off. */
+    /** Only a missing price or a zero may be replaced. Any other correction charges what was written off. */
     private void correct(WinLine correction) {
         WinLine win = correctableByBidId.get(correction.bidId());
         boolean allowed = win != null
                 && win.campaignDay().equals(correction.campaignDay())
                 && (correction.cost() == 0
-                        ? win.charged() == 0 && correction.charged() > 0
-                        : win.has("unpriced") && !correction.has("unpriced"));
+                        ? win.writtenOff() > 0 && correction.charged() > 0
+                        : mayBeRepriced(win) && !correction.has("unpriced"));
         if (win == null || !allowed) {
             offences.add(() -> correction + " has nothing to correct");
             return;
@@ -53,5 +53,9 @@ final class Corrections {
                         win.charged() + correction.charged(),
                         win.writtenOff() + correction.writtenOff(),
                         correction.flags()));
+    }
+
+    private static boolean mayBeRepriced(WinLine win) {
+        return win.has("unpriced") || win.cost() == 0;
     }
 }

@@ -86,13 +86,13 @@ final class HeldMoneyCheck {
                         "%,d readings of a limit above its budget".formatted(pollsAboveBudget)));
     }
 
-    /** Only a grant raises held money, and it must leave room for the late write-offs that were there before it. */
+    /** Only a grant raises held money by more than a correction takes back, and it must leave room for the late write-offs that were there before it. */
     private void checkGrants(Poll before, Spend spend, BudgetHistory history) {
         Spend earlier = before.spend();
         long billed = Math.min(earlier.charged(), spend.charged())
                 + Math.min(earlier.writtenOffAsLate(), spend.writtenOffAsLate());
         if (earlier.day().equals(spend.day())
-                && spend.held() > earlier.held()
+                && spend.held() > earlier.held() + Math.max(0, earlier.charged() - spend.charged())
                 && billed + spend.held() > Math.max(spend.budget(), history.budgetSince(before.asked()))) {
             wrongLimits.add(
                     () -> "money was granted that late write-offs had used up, from " + earlier + " to " + spend);

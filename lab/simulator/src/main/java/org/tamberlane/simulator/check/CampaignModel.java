@@ -35,6 +35,9 @@ final class CampaignModel {
         /** What the entry being looked at has charged so far. */
         long newlyChargedNanoUsd;
 
+        /** What its corrections have taken back, which may be held again. */
+        long newlyRefundedNanoUsd;
+
         /** The wall time that its listing gives as its end, or zero, and since when it has given that. */
         long listedEndWallMillis;
 
@@ -115,6 +118,7 @@ final class CampaignModel {
     void charge(DayModel day, long nanoUsd) {
         day.chargedNanoUsd += nanoUsd;
         day.newlyChargedNanoUsd += Math.max(0, nanoUsd);
+        day.newlyRefundedNanoUsd += Math.max(0, -nanoUsd);
     }
 
     /** The least that is free of a day's money in mid-entry, where grants follow notices. */

@@ -92,8 +92,7 @@ public final class ExchangeBooks implements Observer {
             Result result = results.get(i);
             switch (entry.get(i)) {
                 case Command.Edit edit -> edit(shard, edits.get(shard).committed(edit), now);
-                case Command.WallTime report ->
-                    returns.reported(shard, report, books.state().timeline().ledgerMillis());
+                case Command.WallTime report -> returns.reported(shard, report);
                 case Command.Switch flip ->
                     bidding.get(shard).set(edits.get(shard).committed(flip) ? 0 : 1, now);
                 case Command.Settle settle

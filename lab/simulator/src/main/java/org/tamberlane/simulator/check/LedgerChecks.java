@@ -26,6 +26,7 @@ final class LedgerChecks {
             today.listedEndWallMillis = endWallMillis;
             today.endListedMillis = now;
         }
+        long refunded = 0;
         for (Day booked : book.recentDays()) {
             DayModel day = campaign.day(booked.epochDay());
             if (booked.chargedNanoUsd() != day.chargedNanoUsd) {
@@ -34,19 +35,21 @@ final class LedgerChecks {
                         campaign.id, booked.chargedNanoUsd(), day.chargedNanoUsd);
             }
             checkNoRise(campaign, day.ledgerCommittedNanoUsd, booked.committedNanoUsd(), day.budget);
-            if (booked.heldNanoUsd() > day.ledgerHeldNanoUsd) {
+            if (booked.heldNanoUsd() > day.ledgerHeldNanoUsd + day.newlyRefundedNanoUsd) {
                 checkGrant(campaign, booked.committedNanoUsd() + day.lateWriteOffsNanoUsd, day.budget);
             }
             day.ledgerHeldNanoUsd = booked.heldNanoUsd();
             day.ledgerCommittedNanoUsd = booked.committedNanoUsd();
             day.newlyChargedNanoUsd = 0;
+            refunded += day.newlyRefundedNanoUsd;
+            day.newlyRefundedNanoUsd = 0;
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
             checkCovered(campaign, booked.epochDay(), books);
         }
         checkNoRise(campaign, campaign.ledgerCommittedNanoUsd, book.lifetimeCommittedNanoUsd(), campaign.total);
         campaign.ledgerCommittedNanoUsd = book.lifetimeCommittedNanoUsd();
         long held = book.lifetimeCommittedNanoUsd() - book.lifetimeChargedNanoUsd();
-        if (held > campaign.ledgerHeldNanoUsd) {
+        if (held > campaign.ledgerHeldNanoUsd + refunded) {
             long writeOffs = campaign.days.values().stream()
                     .mapToLong(day -> day.lateWriteOffsNanoUsd)
                     .sum();

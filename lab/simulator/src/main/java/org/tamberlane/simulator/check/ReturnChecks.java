@@ -41,13 +41,17 @@ public final class ReturnChecks {
                 .orElse(0);
     }
 
-    void reported(int shard, Command.WallTime report, long ledgerMillis) {
-        windows(shard).reported(report, ledgerMillis);
+    void reported(int shard, Command.WallTime report) {
+        windows(shard).reported(report);
     }
 
     void check(int shard, Books books) {
         long ledgerMillis = books.state().timeline().ledgerMillis();
-        windows(shard).observe(books.state().leases(), ledgerMillis);
+        windows(shard)
+                .observe(
+                        books.state().leases(),
+                        ledgerMillis,
+                        books.state().timeline().settings().winWindowMillis());
         for (BrokerLease lease : books.state().leases()) {
             long expiredForMillis = ledgerMillis - lease.renewedMillis() - LEASE_MILLIS;
             if (expiredForMillis >= 0 && !lease.accounts().isEmpty()) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinRow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.simulator.check.CampaignModel.DayModel;
@@ -37,6 +38,8 @@ final class SentBid {
     private final Uptime uptime;
     private final long sentUptimeMillis;
     private boolean atRisk;
+    private boolean wasPaid;
+    private long mayRiseNanoUsd;
 
     SentBid(CampaignModel campaign, Bid bid, long windowMillis, Uptime uptime) {
         this.campaign = campaign;
@@ -64,12 +67,22 @@ final class SentBid {
         return recorded != null && recorded.chargedNanoUsd() == Math.min(recorded.costNanoUsd(), bid.reservedNanoUsd());
     }
 
-    /** Counts its price among what the ledger must hold, for as long as the exchange could bill it in time. */
+    /** Counts its price among what the ledger must hold, for as long as the exchange could bill it in time, or raise it. */
     void updateRisk() {
-        boolean risk = !lost && !isChargedInFull() && (timelyWinsWaiting > 0 || (recorded == null && isInWindow()));
+        wasPaid |= isChargedInFull();
+        boolean risk = !lost && !wasPaid && (timelyWinsWaiting > 0 || (recorded == null && isInWindow()));
         if (risk != atRisk) {
             atRisk = risk;
             day.risk(bid, risk ? bid.reservedNanoUsd() : -bid.reservedNanoUsd());
         }
+        long mayRise = recorded != null
+                        && recorded.timing() == WinRow.Timing.IN_WINDOW
+                        && recorded.mayBeRepriced()
+                        && !risk
+                        && isInWindow()
+                ? bid.reservedNanoUsd() - recorded.chargedNanoUsd()
+                : 0;
+        day.atRiskNanoUsd += mayRise - mayRiseNanoUsd;
+        mayRiseNanoUsd = mayRise;
     }
 }

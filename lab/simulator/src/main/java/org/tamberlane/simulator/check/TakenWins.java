@@ -194,9 +194,9 @@ final class TakenWins {
         }
     }
 
-    /** A win that is on record needs no money, unless it was written off as late. Past the horizon the books can't tell. */
+    /** A win that is on record needs no money, unless it can still change. Past the horizon the books can't tell. */
     private boolean couldBeCharged(SentBid sent) {
-        return sent.recorded == null || sent.recorded.isWrittenOffAsLate() || sent.ageMillis() >= sureHorizonMillis();
+        return sent.recorded == null || sent.recorded.isCorrectable() || sent.ageMillis() >= sureHorizonMillis();
     }
 
     private long sureHorizonMillis() {

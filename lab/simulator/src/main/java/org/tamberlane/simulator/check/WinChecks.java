@@ -83,7 +83,7 @@ final class WinChecks {
             return;
         }
         tally.add(Figure.REPEATED_WINS, 1);
-        boolean prices = detail(notice.kind()) > detail(before.basis());
+        boolean prices = saysMore(notice.kind(), before);
         // A later notice of the same bid may have written the row, and is then checked against it in its turn.
         while ((row = rows.peek()) != null && row.bid().equals(sent.bid)) {
             checkCorrection(sent, Objects.requireNonNull(sent.recorded), row);
@@ -131,21 +131,33 @@ final class WinChecks {
         long price = Math.min(cost, sent.bid.reservedNanoUsd());
         Notice.Kind basis = row.recorded().basis();
         boolean named = sent.wins.stream().anyMatch(win -> win.kind() == basis && win.costNanoUsd() == cost);
-        boolean reprices = detail(basis) > detail(before.basis()) && named;
+        boolean reprices = saysMore(basis, before) && named;
+        // What a late notice adds may be written off, and what had been may stay so.
+        boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
+        boolean fallsShort = charged < price && charged >= before.chargedNanoUsd();
         if ((cost != before.costNanoUsd() && !reprices)
-                || (charged != price && (sent.isChargedInFull() || charged != 0))
+                || (charged != price && !(mayFallShort && fallsShort))
+                || cost - row.recorded().aboveBidNanoUsd() != price
                 || cost != row.recorded().costNanoUsd()
                 || charged != row.recorded().chargedNanoUsd()) {
             throw new Violation("the win of %s was corrected from %s to %s", sent.bid.id(), before, row.recorded());
+        }
+        if (fallsShort && sent.isChargedInFull() && sent.campaign.surelyFreeNanoUsd(sent.day) >= price) {
+            throw new Violation("the late price of %s was written off, though free money covered it", sent.bid.id());
         }
         tally.add(Figure.CORRECTIONS, 1);
     }
 
     private static void checkPriced(SentBid sent, Notice notice) {
         RecordedWin win = Objects.requireNonNull(sent.recorded);
-        if (detail(win.basis()) < detail(notice.kind()) && win.costNanoUsd() != notice.costNanoUsd()) {
+        if (saysMore(notice.kind(), win) && win.costNanoUsd() != notice.costNanoUsd()) {
             throw new Violation("a readable price or multiplier did not correct the win of %s", sent.bid.id());
         }
+    }
+
+    private static boolean saysMore(Notice.Kind kind, RecordedWin win) {
+        boolean replacesZero = win.lacksMultiplier() && win.costNanoUsd() == 0 && kind == win.basis();
+        return replacesZero || detail(kind) > detail(win.basis());
     }
 
     /** How much a kind of notice says of a win's cost. */

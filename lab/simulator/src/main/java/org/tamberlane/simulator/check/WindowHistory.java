@@ -11,8 +11,8 @@ import org.tamberlane.books.state.BrokerLease;
 
 /** The win windows that have been in force on one shard, and the most that each lease held under each. */
 final class WindowHistory {
-    /** Stamps run 5 s ahead and settle in periods of 5 s, so the ledger can place money no closer to a change. */
-    private static final long MARGIN_MILLIS = 10_000;
+    /** The permits of a window run out within 5 s of its end, and ledger time moves in steps of up to 1 s. */
+    private static final long MARGIN_MILLIS = 6_000;
 
     private record Holding(long lease, String campaign) {}
 
@@ -34,8 +34,8 @@ final class WindowHistory {
     private final List<Span> spans = new ArrayList<>();
     private long lastSeenMillis;
 
-    /** A window is in force once most replicas' files have it, if only for part of one entry. */
-    void reported(Command.WallTime report, long ledgerMillis) {
+    /** A window may be in force once most replicas' files have it, if only for part of one entry. */
+    void reported(Command.WallTime report) {
         BooksSettings settings = report.settings();
         if (settings == null) {
             return;
@@ -44,17 +44,18 @@ final class WindowHistory {
         windowsInFiles.put(report.replica(), windowMillis);
         if (Collections.frequency(windowsInFiles.values(), windowMillis)
                         > report.members().size() / 2
-                && (spans.isEmpty() || spans.getLast().windowMillis != windowMillis)) {
-            if (!spans.isEmpty()) {
-                spans.getLast().untilMillis = ledgerMillis + MARGIN_MILLIS;
-            }
-            spans.add(new Span(windowMillis, lastSeenMillis - MARGIN_MILLIS));
+                && spans.stream()
+                        .noneMatch(span -> span.windowMillis == windowMillis && span.untilMillis == Long.MAX_VALUE)) {
+            spans.add(new Span(windowMillis, lastSeenMillis));
         }
     }
 
     /** Call it after each entry. */
-    void observe(Iterable<BrokerLease> leases, long ledgerMillis) {
+    void observe(Iterable<BrokerLease> leases, long ledgerMillis, long windowInForceMillis) {
         for (Span span : spans) {
+            if (span.untilMillis == Long.MAX_VALUE && span.windowMillis != windowInForceMillis) {
+                span.untilMillis = ledgerMillis + MARGIN_MILLIS;
+            }
             if (span.untilMillis != Long.MAX_VALUE && lastSeenMillis <= span.untilMillis) {
                 for (BrokerLease lease : leases) {
                     ReturnChecks.heldByCampaign(lease)

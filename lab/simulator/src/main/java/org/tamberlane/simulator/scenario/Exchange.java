@@ -9,7 +9,7 @@ import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.World;
 
 /**
- * Sends requests, and a notice for some bids: late, twice, to any region, above the bid, with and without its price or
+ * Sends requests, and a notice for some bids: late, twice, to any region, above the bid, at zero, with and without its price or
  * multiplier, or a win after a loss. It repeats some wins until they are answered, and never retries the others.
  */
 final class Exchange implements Observer {
@@ -26,6 +26,7 @@ final class Exchange implements Observer {
     private final double contraryRate;
     private final double slowSendRate;
     private final double unpricedRate;
+    private final double zeroRate;
     private final double noRetryRate;
     private final long meanGapMillis;
     private boolean sending = true;
@@ -45,6 +46,7 @@ final class Exchange implements Observer {
         unpricedRate = dice.rate(0.5);
         noRetryRate = Math.min(1, dice.rate(2));
         meanGapMillis = Math.max(2, dice.spread(60, 600) / world.bidders().size());
+        zeroRate = dice.rate(0.5);
     }
 
     void start() {
@@ -76,8 +78,12 @@ final class Exchange implements Observer {
             boolean mayPassBid = unpricedCost == bid.reservedNanoUsd() && dice.chance(0.05);
             long cost = dice.between(0, mayPassBid ? 3 * unpricedCost : unpricedCost);
             // Without a multiplier, it costs its price for each impression that was reserved.
-            long reservedCountCost = Math.max(cost, (cost + unpricedCost) / 2);
+            long reservedCountCost = dice.chance(0.3) ? cost / 2 : Math.max(cost, (cost + unpricedCost) / 2);
             boolean multiplied = bid.quantityMillionths() != ONE_IMPRESSION;
+            if (dice.chance(zeroRate)) {
+                world.scheduler()
+                        .after(delayMillis(windowMillis), new Delivery(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0));
+            }
             do {
                 Delivery delivery;
                 if (dice.chance(unpricedRate)) {

@@ -2,6 +2,7 @@ package org.tamberlane.simulator.mutants;
 
 import java.util.List;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
+import org.tamberlane.simulator.scenario.Fault;
 import org.tamberlane.simulator.scenario.Scenario;
 
 /** The rules of midnight, of windows, of write-offs, of edits, and of how much the books keep. */
@@ -10,6 +11,7 @@ final class BooksMutants {
     private static final String SHARD_STATE = "books/state/ShardState";
     private static final String BOOK = "books/state/CampaignBook";
     private static final String TIMELINE = "books/state/Timeline";
+    private static final String CHARGES = "books/state/Charges";
     private static final String DAYS = "books/state/Days";
 
     private BooksMutants() {}
@@ -49,6 +51,36 @@ final class BooksMutants {
                 new Mutant(
                                 "bidders hear of the periods that will close ahead",
                                 new Edit(TIMELINE, "openUntilMillis(period) < thenMillis", "false"))
+                        .in(Scenario.WINDOWS),
+                new Mutant(
+                        "a win whose price may rise keeps its bid's money",
+                        new Edit(CHARGES, "if (win.mayBeRepriced() &&", "if (false &&")),
+                new Mutant(
+                        "a win keeps what a correction to zero takes back",
+                        new Edit(CHARGES, "keeps && after.mayBeRepriced()", "false")),
+                new Mutant(
+                                "a claim keeps a win's money for its price",
+                                new Edit("books/state/KeptMoney", "- claimants.claimedNanoUsd(owner.account)", ""))
+                        .under(Fault.TURN_AWAY_NOTICES),
+                new Mutant(
+                        "the money that a win keeps returns after its window",
+                        new Edit(SHARD_STATE, "kept.closeDue();", "")),
+                new Mutant(
+                        "a late price is written off as late, and counts",
+                        new Edit(
+                                CHARGES,
+                                "Math.min(price, paid), cost - price,",
+                                "Math.min(price, paid), cost - Math.min(price, paid),")),
+                new Mutant(
+                                "a new window's bids are stamped in its own periods",
+                                new Edit(
+                                        "escrow/lease/Holder",
+                                        "Math.max(stampMillis, terms.windowFromMillis())",
+                                        "stampMillis"))
+                        .in(Scenario.WINDOWS),
+                new Mutant(
+                                "money that was leased before the window was raised does not wait for it",
+                                new Edit(TIMELINE, "format < Format.WINDOW_PERIODS", "true"))
                         .in(Scenario.WINDOWS),
                 new Mutant(
                         "a new price is listed",

@@ -8,6 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of the notice path: spools, claims, the horizon, corrections and win windows. */
 final class NoticeMutants {
     private static final String OUTCOMES = "books/state/Outcomes";
+    private static final String CORRECTABLE = "books/state/CorrectableWins";
     private static final String PERIODS = "books/state/Periods";
 
     private NoticeMutants() {}
@@ -101,13 +102,12 @@ final class NoticeMutants {
                                 "past the horizon the win log tells repeats",
                                 new Edit(OUTCOMES, "before = finding.recorded();", ""))
                         .under(Fault.CUT_PAST_HORIZON),
-                new Mutant("a readable price corrects an unpriced win", new Edit(OUTCOMES, "unpriced.add(bid);", "")),
+                new Mutant(
+                        "a readable price corrects an unpriced win", new Edit(CORRECTABLE, "unpriced.add(bid);", "")),
                 new Mutant(
                         "a multiplier corrects a win that had none",
-                        new Edit("books/RecordedWin", "|| lacksMultiplier() ||", "||")),
-                new Mutant(
-                        "a price corrects a win only once",
-                        new Edit(OUTCOMES, "unpriced.remove(bid)", "unpriced.contains(bid)")),
+                        new Edit("books/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
+                new Mutant("a price corrects a win only once", new Edit(CORRECTABLE, "unpriced.remove(bid);", "")),
                 new Mutant(
                         "free money pays for a late win",
                         new Edit("books/state/Charges", "price <= book.uncommittedNanoUsd(day) ? price : 0", "0")),

@@ -42,7 +42,7 @@ public final class WinSearch {
 
     /** No row of its bids was recorded before this ledger time. */
     public long earliestMillis() {
-        return stampsMillis().min().orElseThrow() - Terms.BROKER_PERMIT_MILLIS;
+        return stampsMillis().min().orElseThrow() - Terms.MOST_STAMP_LEAD_MILLIS;
     }
 
     public void offer(WinRow row) {
@@ -58,7 +58,7 @@ public final class WinSearch {
                 .map(bid -> new Finding(
                         bid.getKey(),
                         asOf,
-                        Math.max(0, bid.getValue() - Terms.BROKER_PERMIT_MILLIS) >= keptFromMillis,
+                        Math.max(0, bid.getValue() - Terms.MOST_STAMP_LEAD_MILLIS) >= keptFromMillis,
                         found.get(bid.getKey())))
                 .toList();
         ended = true;

@@ -57,7 +57,15 @@ abstract class BidNumbers extends Page {
 
     /** Returns false if it was not there. */
     final boolean remove(int number) {
-        return compress().checkedRemove(number);
+        beforeChange();
+        if (compressed != null) {
+            return compressed.checkedRemove(number);
+        }
+        boolean had = contains(number);
+        if (had) {
+            words[(number >>> WORD_SHIFT) - firstWord] &= ~(1L << number);
+        }
+        return had;
     }
 
     final RoaringBitmap compress() {

@@ -18,7 +18,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** A set of bids: a bitmap of bid numbers for each bidder thread and minute of stamps, so that old ones drop whole. */
 final class BidSet {
-    private static final long MINUTE_MILLIS = 60_000;
+    static final long MINUTE_MILLIS = 60_000;
 
     private final Long2ObjectSortedMap<ObjectLinkedOpenHashSet<Source>> byMinute = new Long2ObjectAVLTreeMap<>();
 

@@ -85,9 +85,9 @@ final class Calendar {
             book.beforeChange();
             Day resumed = book.days.dayToResume(timeline.wallMillis(), book.zone(), timeline.oldestStampMillis());
             boolean recall = resumed != null || book.days.tomorrow() != null;
-            book.days.closeTomorrow(timeline.stampMillis());
+            book.days.closeTomorrow(timeline.bidStampMillis());
             if (resumed != null) {
-                book.days.enter(resumed, timeline.wallMillis(), timeline.stampMillis());
+                book.days.enter(resumed, timeline.wallMillis(), timeline.bidStampMillis());
             }
             lister.relist(book, recall);
         }
@@ -168,7 +168,7 @@ final class Calendar {
         Day tomorrow = book.days.tomorrow();
         if (next.epochDay() <= ending.epochDay()) {
             ending.endMillis = book.zone().startMillis(ending.date().plusDays(1));
-            book.days.closeTomorrow(timeline.stampMillis());
+            book.days.closeTomorrow(timeline.bidStampMillis());
             return tomorrow != null;
         }
         boolean recall;
@@ -180,7 +180,7 @@ final class Calendar {
         } else {
             recall = !sharesDays() || !book.share(next);
         }
-        book.days.enter(next, wallMillis, timeline.stampMillis());
+        book.days.enter(next, wallMillis, timeline.bidStampMillis());
         return recall;
     }
 

@@ -195,7 +195,7 @@ final class CampaignTable {
         // Tomorrow was opened by the old zone's rules.
         boolean moved = book.days.tomorrow() != null && !terms.zoneName().equals(before.zoneName());
         if (moved) {
-            book.days.closeTomorrow(timeline.stampMillis());
+            book.days.closeTomorrow(timeline.bidStampMillis());
         }
         long committed = Math.max(today.committedNanoUsd(), leased.committedNanoUsd());
         boolean dailyCut = terms.dailyNanoUsd() < Math.min(before.dailyNanoUsd(), committed);

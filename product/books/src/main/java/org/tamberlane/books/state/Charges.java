@@ -13,8 +13,13 @@ final class Charges {
     private final Leases leases;
     private final Periods periods;
     private final Claimants claimants;
+    private final KeptMoney kept;
 
-    Charges(Timeline timeline, Leases leases, Periods periods, Claimants claimants) {
+    /** How a win stands after a notice, and whether what its bid reserved beyond its charge is kept for it. */
+    record Corrected(RecordedWin win, boolean keeps) {}
+
+    Charges(Timeline timeline, Leases leases, Periods periods, Claimants claimants, KeptMoney kept) {
+        this.kept = kept;
         this.timeline = timeline;
         this.leases = leases;
         this.periods = periods;
@@ -46,8 +51,14 @@ final class Charges {
         long price = RecordedWin.priceNanoUsd(notice);
         LedgerAccount account = afterLoss ? null : accountHolding(notice);
         if (account != null) {
-            resolve(account, notice.bid(), price);
-            return RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
+            RecordedWin win = RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
+            if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+                resolve(account, notice.bid(), notice.bid().reservedNanoUsd());
+                kept.keep(notice.bid(), notice.bid().reservedNanoUsd() - price);
+            } else {
+                resolve(account, notice.bid(), price);
+            }
+            return win;
         }
         long covered = price <= book.uncommittedNanoUsd(day) ? price : 0;
         book.move(day, covered, 0);
@@ -55,12 +66,58 @@ final class Charges {
     }
 
     /**
-     * Takes a further notice of a win. The first readable price or multiplier replaces a missing one.
-     * A win that was written off as
-     * late is charged after all if this notice was taken in time, and only reached the ledger behind its repeat,
-     * unless a final loss has released its money already.
+     * Takes a further notice of a win. The first readable price or multiplier replaces a missing one. A notice that was
+     * taken in time is paid from the bid's own money, even if a late repeat has overtaken it. What a late one adds is
+     * paid from free money, or else written off.
+     *
+     * @param keptBefore whether what the bid reserved beyond its charge has been kept for it
      */
-    RecordedWin correct(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
+    Corrected correct(
+            RecordedWin before, boolean keptBefore, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
+        Bid bid = notice.bid();
+        boolean reprices = notice.kind().corrects(before.basis()) || replacesZero(notice, before);
+        long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
+        long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
+        boolean ofItsDay = before.day() == bid.day();
+        boolean keeps = keptBefore && ofItsDay;
+        // The day is first charged all that the win may have, and then gets back what it does not need.
+        long paid = before.chargedNanoUsd();
+        if (keeps && isInTime(notice)) {
+            paid += kept.charge(bid, bid.reservedNanoUsd() - paid);
+        } else if (price > paid
+                && ofItsDay
+                && before.timing() == Timing.AFTER_WINDOW
+                && !afterLoss
+                && claimants.cover(notice)) {
+            LedgerAccount account = accountHolding(notice);
+            if (account != null && paid < bid.reservedNanoUsd()) {
+                resolve(account, bid, bid.reservedNanoUsd() - paid);
+                paid = bid.reservedNanoUsd();
+                keeps = true;
+            }
+        }
+        if (price > paid && before.uncoveredNanoUsd() == 0) {
+            long free = Math.min(price - paid, book.uncommittedNanoUsd(day));
+            book.move(day, free, 0);
+            paid += free;
+        }
+        var after = new RecordedWin(
+                before.day(),
+                cost,
+                Math.min(price, paid),
+                cost - price,
+                before.timing(),
+                reprices ? notice.kind() : before.basis());
+        if (keeps && after.mayBeRepriced()) {
+            kept.keep(bid, paid - after.chargedNanoUsd());
+        } else {
+            book.move(day, after.chargedNanoUsd() - paid, 0);
+        }
+        return new Corrected(after, keeps);
+    }
+
+    /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */
+    RecordedWin correctFromFreeMoney(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
         boolean reprices = notice.kind().corrects(before.basis()) || replacesZero(notice, before);
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();

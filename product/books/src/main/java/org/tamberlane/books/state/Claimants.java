@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -25,6 +26,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * closes, and only the wins that it was kept for may have it.
  */
 final class Claimants {
+    /** Before {@link Format#UNCOUNTED_MEMORY}, as is the next. */
     private static final int MOST_CLAIMANTS = 2_000;
 
     /** An hour's. Older periods go by the oldest closing that is remembered. */
@@ -52,7 +54,7 @@ final class Claimants {
     private final Timeline timeline;
 
     /** The sums of the standing claims, worked out when they are next asked for. */
-    private @Nullable ToLongFunction<LedgerAccount> sums;
+    private @Nullable ToLongFunction<AccountId> sums;
 
     Claimants(Timeline timeline) {
         this.timeline = timeline;
@@ -74,7 +76,7 @@ final class Claimants {
             byTaker.remove(claims.taker());
         } else if (known != null) {
             known.claims = claims;
-        } else if (byTaker.size() < MOST_CLAIMANTS) {
+        } else if (timeline.format() >= Format.UNCOUNTED_MEMORY || byTaker.size() < MOST_CLAIMANTS) {
             var claimant = new Claimant(timeline.firstOpenPeriod(), claims);
             // What has closed ahead did so without these claims, and no win is taken under a stamp below zero.
             timeline.closedPeriods().endsOfRunsAhead().forEach(end -> claimant.stampByClosing.put(end, 0L));
@@ -96,7 +98,11 @@ final class Claimants {
     void noteClosing(long endPeriod) {
         for (Claimant claimant : byTaker.values()) {
             claimant.stampByClosing.put(endPeriod, claimant.claims.stampMillis());
-            if (claimant.stampByClosing.size() > MOST_CLOSINGS) {
+            if (timeline.format() >= Format.UNCOUNTED_MEMORY) {
+                claimant.stampByClosing
+                        .headMap(Timeline.periodOf(timeline.oldestStampMillis() - PAST_HORIZON_MILLIS))
+                        .clear();
+            } else if (claimant.stampByClosing.size() > MOST_CLOSINGS) {
                 long stampMillis = claimant.stampByClosing.pollFirstEntry().getValue();
                 claimant.stampByClosing.merge(claimant.stampByClosing.firstKey(), stampMillis, Math::max);
             }
@@ -105,6 +111,12 @@ final class Claimants {
 
     /** How much of an account's money the standing claims ask for. */
     long claimedNanoUsd(LedgerAccount account) {
+        return byTaker.isEmpty()
+                ? 0
+                : claimedNanoUsd(new AccountId(account.lease().id(), account.campaign, account.generation));
+    }
+
+    long claimedNanoUsd(AccountId account) {
         if (byTaker.isEmpty()) {
             return 0;
         }
@@ -114,7 +126,7 @@ final class Claimants {
         return sums.applyAsLong(account);
     }
 
-    private ToLongFunction<LedgerAccount> sumClaims() {
+    private ToLongFunction<AccountId> sumClaims() {
         var byAccount = new Object2LongOpenHashMap<AccountId>();
         List<Claims> withOthers = new ArrayList<>();
         for (Claimant claimant : byTaker.values()) {
@@ -127,9 +139,8 @@ final class Claimants {
         // Only for the campaigns that are asked about, since a bitmap may name any number.
         var byCampaign = new Int2LongOpenHashMap();
         IntToLongFunction unlisted = campaign -> unlistedNanoUsd(withOthers, campaign);
-        return account -> Claim.sum(
-                byAccount.getLong(new AccountId(account.lease().id(), account.campaign, account.generation)),
-                byCampaign.computeIfAbsent(account.campaign, unlisted));
+        return account ->
+                Claim.sum(byAccount.getLong(account), byCampaign.computeIfAbsent(account.campaign(), unlisted));
     }
 
     private static long unlistedNanoUsd(List<Claims> all, int campaign) {

@@ -156,7 +156,8 @@ public final class Day {
 
     void count(String exchange, WinRow win) {
         totals.add(exchange, win);
-        if (win.timing() != WinRow.Timing.IN_WINDOW && (win.isCorrection() || win.writtenOffNanoUsd() != 0)) {
+        if (win.recorded().uncoveredNanoUsd() != 0
+                || (win.corrected() != null && win.corrected().uncoveredNanoUsd() != 0)) {
             sumLateWriteOffs();
         }
     }

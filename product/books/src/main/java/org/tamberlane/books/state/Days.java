@@ -94,7 +94,7 @@ final class Days {
             return null;
         }
         Day missed = add(Day.on(epochDay, zone, before.budgetNanoUsd));
-        missed.lastStampMillis = Math.min(before.lastStampMillis, timeline.stampMillis());
+        missed.lastStampMillis = Math.min(before.lastStampMillis, timeline.bidStampMillis());
         missed.awaited = epochDay > today.epochDay();
         return missed;
     }

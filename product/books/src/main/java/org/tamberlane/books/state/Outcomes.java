@@ -36,9 +36,7 @@ final class Outcomes {
     final BidSet won = new BidSet();
     final BidSet lost = new BidSet();
 
-    /** The wins that were charged all that they reserved, for want of a price. Any other that can change is recent. */
-    final BidSet unpriced = new BidSet();
-
+    final CorrectableWins correctable = new CorrectableWins();
     final RecentWins recent = new RecentWins();
     private final NavigableMap<Long, SortedMap<String, Long>> refusalsByUtcDay = new TreeMap<>();
     private final Timeline timeline;
@@ -73,13 +71,19 @@ final class Outcomes {
         return notice.kind() != Notice.Kind.FINAL_LOSS
                 && bid.stampMillis() >= timeline.oldestStampMillis()
                 && won.contains(bid)
-                && !unpriced.contains(bid)
+                && correctable.get(bid) == null
                 && recent.get(bid) == null;
     }
 
     boolean isSettled(Bid bid) {
         RecordedWin win = recent.get(bid);
-        return win == null ? won.contains(bid) : !win.isWrittenOffAsLate();
+        if (timeline.format() < Format.KEPT_FOR_CORRECTIONS) {
+            return win == null ? won.contains(bid) : !win.isWrittenOffAsLate();
+        }
+        if (win != null) {
+            return !win.isCorrectable();
+        }
+        return bid.stampMillis() >= timeline.oldestStampMillis() && won.contains(bid) && correctable.get(bid) == null;
     }
 
     /** Records a notice for a campaign, which is null if these books never had it. It has a finding if it needs one. */
@@ -108,9 +112,12 @@ final class Outcomes {
             if (before == null) {
                 recordWin(notice, book, day, finding.certain(), winLog);
             }
-        } else if (before == null && notice.kind().corrects(Notice.Kind.UNPRICED_WIN) && unpriced.remove(bid)) {
-            long reserved = bid.reservedNanoUsd();
-            before = new RecordedWin(bid.day(), reserved, reserved, 0, Timing.IN_WINDOW, Notice.Kind.UNPRICED_WIN);
+        } else if (before == null && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+            before = correctable.get(bid);
+        } else if (before == null
+                && notice.kind().corrects(Notice.Kind.UNPRICED_WIN)
+                && correctable.unpriced.remove(bid)) {
+            before = CorrectableWins.withoutPrice(bid);
         }
         if (before != null && before.isCorrectable()) {
             correct(before, notice, book, winLog);
@@ -121,11 +128,12 @@ final class Outcomes {
     /** Forgets the losses that no win in time can follow, and the wins that are past the horizon. */
     void forgetOld() {
         lost.dropBefore(claimants.oldestStampMillis());
-        unpriced.dropBefore(timeline.oldestStampMillis());
+        correctable.forgetBefore(timeline.oldestStampMillis(), claimants.oldestStampMillis());
         recent.forgetBefore(timeline.oldestStampMillis());
         won.dropBefore(timeline.oldestStampMillis());
         won.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
-        unpriced.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
+        correctable.unpriced.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
+        correctable.keeping.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
     }
 
     List<Refusals> refusals() {
@@ -201,10 +209,14 @@ final class Outcomes {
                 ? charges.charge(notice, charges.isInTime(notice) && lost.contains(bid), book, day)
                 : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
         boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
-        if (timeline.format() >= Format.RECORDS && (pastHorizon || win.isCorrectable())) {
+        if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+            if (pastHorizon || win.isCorrectable()) {
+                remember(bid, win, win.timing() == Timing.IN_WINDOW);
+            }
+        } else if (timeline.format() >= Format.RECORDS && (pastHorizon || win.isCorrectable())) {
             boolean chargedAsReserved = win.chargedNanoUsd() == bid.reservedNanoUsd() && win.aboveBidNanoUsd() == 0;
             if (!pastHorizon && win.unpriced() && chargedAsReserved) {
-                unpriced.add(bid);
+                correctable.unpriced.add(bid);
             } else {
                 recent.put(bid, win, pastHorizon);
             }
@@ -220,20 +232,40 @@ final class Outcomes {
         }
         Bid bid = notice.bid();
         book.beforeChange();
-        RecordedWin after = charges.correct(before, notice, lost.contains(bid), book, day);
         boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
-        if (after.equals(before)) {
-            return;
-        }
-        if (pastHorizon || after.isCorrectable()) {
-            recent.put(bid, after, pastHorizon);
+        RecordedWin after;
+        if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+            // An unpriced win has all its money in its charge.
+            boolean keeps = correctable.keeping.contains(bid) || before.equals(CorrectableWins.withoutPrice(bid));
+            Charges.Corrected corrected = charges.correct(before, keeps, notice, lost.contains(bid), book, day);
+            after = corrected.win();
+            if (!after.equals(before)) {
+                remember(bid, after, corrected.keeps());
+            }
         } else {
-            recent.remove(bid);
+            after = charges.correctFromFreeMoney(before, notice, lost.contains(bid), book, day);
+            if (after.equals(before)) {
+                return;
+            }
+            if (pastHorizon || after.isCorrectable()) {
+                recent.put(bid, after, pastHorizon);
+            } else {
+                recent.remove(bid);
+            }
         }
         if (!after.totals().equals(before.totals())) {
             var asRecorded = new Notice(after.basis(), bid, after.costNanoUsd(), notice.timeMillis());
             log(new WinRow(book.terms.id(), asRecorded, after, before, timeline.ledgerMillis()), day, winLog);
         }
+    }
+
+    private void remember(Bid bid, RecordedWin win, boolean keeps) {
+        if (bid.stampMillis() < timeline.oldestStampMillis()) {
+            recent.put(bid, win, true);
+        } else {
+            recent.remove(bid);
+        }
+        correctable.put(bid, win, keeps);
     }
 
     private void log(WinRow row, Day day, Consumer<WinRow> winLog) {

@@ -2,13 +2,23 @@ package org.tamberlane.books.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** The win windows that bids may still be open under, so that a change holds each bid for what its permit promised. */
 final class PastWindows {
-    /** A window, and the range of the stamps that it was promised with. */
-    private record Past(long windowMillis, long firstStampMillis, long lastStampMillis) {
+    /** The last period of a window, and the ledger time from which no more bids are made in it. */
+    record LastPeriod(long period, long endMillis) {}
+
+    /**
+     * A window, and the range of the stamps that it was promised with.
+     *
+     * @param bidUntilMillis when its last permit runs out, or zero if only the end of its last period tells
+     */
+    private record Past(long windowMillis, long firstStampMillis, long lastStampMillis, long bidUntilMillis) {
         boolean hasPassed(long nowMillis) {
             return nowMillis - windowMillis > lastStampMillis;
         }
@@ -22,8 +32,28 @@ final class PastWindows {
 
     /** Ends the present window, which no stamp after {@code lastStampMillis} will come with. */
     void end(long windowMillis, long ledgerMillis, long lastStampMillis) {
-        past.add(new Past(windowMillis, presentFromMillis, lastStampMillis));
+        past.add(new Past(windowMillis, presentFromMillis, lastStampMillis, 0));
         presentFromMillis = ledgerMillis;
+    }
+
+    /**
+     * Ends the present window with a period, so that the next has its periods to itself. Returns false, and changes
+     * nothing, if stamps would run too far ahead, as for the third change within a few seconds.
+     */
+    boolean endWithPeriod(long windowMillis, long ledgerMillis, long permitsUntilMillis) {
+        long nextMillis =
+                (Timeline.periodOf(Math.max(permitsUntilMillis, presentFromMillis)) + 1) * Timeline.PERIOD_MILLIS;
+        if (nextMillis - ledgerMillis > Terms.MOST_STAMP_LEAD_MILLIS) {
+            return false;
+        }
+        past.add(new Past(windowMillis, presentFromMillis, nextMillis - 1, permitsUntilMillis));
+        presentFromMillis = nextMillis;
+        return true;
+    }
+
+    /** No bid of the present window has an older stamp. */
+    long presentFromMillis() {
+        return presentFromMillis;
     }
 
     void forgetPassed(long nowMillis) {
@@ -47,12 +77,18 @@ final class PastWindows {
     }
 
     /** The periods in which a window was last promised, oldest first. No period closes ahead of older ones without any. */
-    long[] lastPeriods() {
-        return past.stream()
-                .mapToLong(each -> Math.max(Timeline.periodOf(each.lastStampMillis), orderedBelowPeriod - 1))
-                .distinct()
-                .sorted()
-                .toArray();
+    List<LastPeriod> lastPeriods() {
+        SortedMap<Long, Long> endByPeriod = new TreeMap<>();
+        for (Past each : past) {
+            long period = Math.max(Timeline.periodOf(each.lastStampMillis), orderedBelowPeriod - 1);
+            endByPeriod.merge(
+                    period,
+                    each.bidUntilMillis > 0 ? each.bidUntilMillis + 1 : (period + 1) * Timeline.PERIOD_MILLIS,
+                    Math::max);
+        }
+        return endByPeriod.entrySet().stream()
+                .map(each -> new LastPeriod(each.getKey(), each.getValue()))
+                .toList();
     }
 
     boolean isEmpty() {
@@ -73,12 +109,12 @@ final class PastWindows {
     }
 
     void write(WireWriter out) {
-        out.number(presentFromMillis)
-                .records(
-                        past,
-                        (item, each) -> item.number(each.windowMillis)
-                                .number(each.firstStampMillis)
-                                .number(each.lastStampMillis));
+        out.number(presentFromMillis).records(past, (item, each) -> {
+            item.number(each.windowMillis).number(each.firstStampMillis).number(each.lastStampMillis);
+            if (each.bidUntilMillis > 0) {
+                item.number(each.bidUntilMillis);
+            }
+        });
         if (orderedBelowPeriod > 0) {
             out.number(orderedBelowPeriod);
         }
@@ -86,7 +122,8 @@ final class PastWindows {
 
     void read(WireReader in) {
         presentFromMillis = in.amount();
-        past.addAll(in.records(item -> new Past(item.amount(), item.amount(), item.amount())));
+        past.addAll(in.records(
+                item -> new Past(item.amount(), item.amount(), item.amount(), item.more() ? item.amount() : 0)));
         orderedBelowPeriod = in.more() ? in.amount() : 0;
     }
 }

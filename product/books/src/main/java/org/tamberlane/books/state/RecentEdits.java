@@ -9,6 +9,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.ResultCodec;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -66,7 +67,7 @@ final class RecentEdits {
 
     private void forgetOld() {
         while (!appliedByKey.isEmpty()
-                && (appliedByKey.size() > MOST
+                && ((appliedByKey.size() > MOST && timeline.format() < Format.UNCOUNTED_MEMORY)
                         || timeline.ledgerMillis() - appliedByKey.firstEntry().getValue().ledgerMillis
                                 > MEMORY_MILLIS)) {
             appliedByKey.pollFirstEntry();

@@ -1,6 +1,8 @@
 package org.tamberlane.books.state;
 
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,8 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The latest wins of which a bitmap can't say enough: those whose amounts a further notice may correct, and those
- * recorded past the horizon, which a search of the win log that began earlier has missed.
+ * The latest wins that were recorded past the horizon, which a search of the win log that began earlier has missed. A
+ * search that is older than all of them is made again. Before format 5, it also had the latest that could be corrected.
  */
 final class RecentWins extends Page {
     private static final int MOST_WINS = 100_000;
@@ -52,6 +54,21 @@ final class RecentWins extends Page {
         while (!lackingMultiplier.isEmpty() && lackingMultiplier.firstEntry().getValue().stampMillis < stampMillis) {
             beforeChange();
             lackingMultiplier.pollFirstEntry();
+        }
+    }
+
+    /** Leaves here only the wins past the horizon, and the few whose stamp an old format did not note. */
+    void moveCorrectableTo(CorrectableWins correctable, long horizonMillis) {
+        beforeChange();
+        for (Map<BidKey, Entry> queue : List.of(oldestFirst, lackingMultiplier)) {
+            queue.entrySet().removeIf(each -> {
+                Entry entry = each.getValue();
+                boolean moves = entry.overdueNumber == 0 && entry.stampMillis >= Math.max(1, horizonMillis);
+                if (moves) {
+                    correctable.put(each.getKey(), entry.stampMillis, entry.win);
+                }
+                return moves;
+            });
         }
     }
 

@@ -55,6 +55,7 @@ public final class ShardState {
     final Claimants claimants;
     private final Periods periods;
     final Leases leases;
+    final KeptMoney kept;
     final Outcomes outcomes;
     private final Prefetch prefetch;
     final RecentEdits recentEdits = new RecentEdits(timeline);
@@ -68,7 +69,8 @@ public final class ShardState {
         edits = new CampaignEdits(campaigns);
         periods = new Periods(timeline, claimants);
         leases = new Leases(timeline, campaigns, periods);
-        outcomes = new Outcomes(timeline, new Charges(timeline, leases, periods, claimants), claimants);
+        kept = new KeptMoney(timeline, claimants, campaigns);
+        outcomes = new Outcomes(timeline, new Charges(timeline, leases, periods, claimants, kept), claimants);
         prefetch = new Prefetch(leases, outcomes);
     }
 
@@ -160,6 +162,9 @@ public final class ShardState {
             boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
             if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
                 campaigns.all().forEach(CampaignBook::releaseLostShares);
+            }
+            if (timeline.format() < Format.KEPT_FOR_CORRECTIONS && format >= Format.KEPT_FOR_CORRECTIONS) {
+                outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
             }
             timeline.setFormat(format);
             if (leavesFirstFormats) {
@@ -294,7 +299,11 @@ public final class ShardState {
         claimants.forgetExpired();
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
-        periods.closeDue(!closings.isEmpty(), Timeline.periodOf(timeline.ledgerMillis()) != period);
+        boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
+        periods.closeDue(!closings.isEmpty(), periodBegan);
+        if (periodBegan || !closings.isEmpty()) {
+            kept.closeDue();
+        }
         outcomes.forgetOld();
         if (Timeline.periodOf(timeline.ledgerMillis()) != period) {
             timeline.sources.review();

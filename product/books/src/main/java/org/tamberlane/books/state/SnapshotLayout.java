@@ -30,13 +30,18 @@ public final class SnapshotLayout {
         header.number(pages.size())
                 .number(state.outcomes.won.addPagesTo(pages))
                 .number(state.outcomes.lost.addPagesTo(pages));
-        header.number(state.outcomes.unpriced.addPagesTo(pages))
+        header.number(state.outcomes.correctable.unpriced.addPagesTo(pages))
                 .record(state.claimants, (out, part) -> part.write(out));
         header.number(state.epochs.foundingTag());
         pages.add(state.outcomes.recent);
         header.record(state.history, (out, part) -> part.write(out));
         state.recentEdits.write(header);
         state.timeline.sources.write(header);
+        if (state.timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+            header.number(state.outcomes.correctable.keeping.addPagesTo(pages))
+                    .number(state.outcomes.correctable.addPagesTo(pages))
+                    .number(state.kept.addPagesTo(pages));
+        }
         return new Snapshot(header.toBytes(), pages);
     }
 
@@ -68,7 +73,7 @@ public final class SnapshotLayout {
         state.outcomes.won.read(snapshot, header.index(), keepPages);
         state.outcomes.lost.read(snapshot, header.index(), keepPages);
         if (header.more()) {
-            state.outcomes.unpriced.read(snapshot, header.index(), keepPages);
+            state.outcomes.correctable.unpriced.read(snapshot, header.index(), keepPages);
             header.recordInto(state.claimants::read);
             state.epochs.setFoundingTag(header.number());
             state.outcomes.recent.read(snapshot.next());
@@ -79,6 +84,11 @@ public final class SnapshotLayout {
         }
         if (header.more()) {
             state.timeline.sources.read(header);
+        }
+        if (state.timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+            state.outcomes.correctable.keeping.read(snapshot, header.index(), keepPages);
+            state.outcomes.correctable.read(snapshot, header.index(), keepPages);
+            state.kept.read(snapshot, header.index());
         }
         return state;
     }

@@ -265,6 +265,11 @@ public abstract class Holder<A extends HeldAccount> {
         return stampMillis;
     }
 
+    /** The stamp of a bid made now, which is ahead of the permit's for some seconds after the win window changes. */
+    public final long bidStampMillis() {
+        return Math.max(stampMillis, terms.windowFromMillis());
+    }
+
     public final Stops stops() {
         return stops;
     }

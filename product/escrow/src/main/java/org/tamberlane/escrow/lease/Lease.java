@@ -102,7 +102,7 @@ public final class Lease<A extends Account> {
             Stops stops,
             Feed<Listing> listings,
             LedgerTerms terms) {
-        newestStampMillis = Math.max(newestStampMillis, permit.stampMillis());
+        newestStampMillis = Math.max(newestStampMillis, Math.max(permit.stampMillis(), terms.windowFromMillis()));
         List<Listing> page = listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
         return new Reply(
                 renewal.shard(),

@@ -12,6 +12,7 @@ import org.tamberlane.escrow.wire.Format;
  * @param openFromMillis the periods of all older stamps have closed
  * @param epoch the tag of these books, for each bid to carry
  * @param closingBeforeMillis the periods of older stamps are due to close while claims made now stand
+ * @param windowFromMillis bids under this window take no older stamp, so that they share no period with the last window's
  * @param withoutWins the sources that have long had no new win here, and how many of their bids since are unaccounted for
  */
 public record LedgerTerms(
@@ -21,9 +22,10 @@ public record LedgerTerms(
         long openFromMillis,
         long epoch,
         long closingBeforeMillis,
+        long windowFromMillis,
         List<BidCount> withoutWins) {
     /** Before the first reply. */
-    public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0, List.of());
+    public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
 
     /** A node must stop if it is too old for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
     public void requireFit(int shardsInFleetFile) {

@@ -74,6 +74,14 @@ public final class Format {
 
     /** Reports and plan marks say how long after its bids a campaign's ads may be shown. */
     public static final int SHOWING_DELAYS = 5;
+    /** A win whose price may still be corrected keeps its bid's money, and is remembered however many there are. */
+    public static final int KEPT_FOR_CORRECTIONS = 5;
+
+    /** Claimants, their closings and the keys of edits are forgotten only for their age, and never for their number. */
+    public static final int UNCOUNTED_MEMORY = 5;
+
+    /** The bids of a new win window are stamped from a period of their own. */
+    public static final int WINDOW_PERIODS = 5;
 
     /** The newest that this build knows. */
     public static final int NEWEST = 5;

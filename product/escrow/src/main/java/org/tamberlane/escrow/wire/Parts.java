@@ -101,6 +101,7 @@ public final class Parts {
                 .number(terms.openFromMillis())
                 .number(terms.epoch())
                 .number(terms.closingBeforeMillis())
+                .number(terms.windowFromMillis())
                 .records(terms.withoutWins(), Parts::writeCount);
     }
 
@@ -112,6 +113,7 @@ public final class Parts {
                 in.amount(),
                 in.number(),
                 in.amount(),
+                in.more() ? in.amount() : 0,
                 in.more() ? in.records(Parts::readCount) : List.of());
     }
 

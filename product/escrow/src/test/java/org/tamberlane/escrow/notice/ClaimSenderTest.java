@@ -115,7 +115,7 @@ class ClaimSenderTest {
         wins.tick(nowNanos);
         sender.tick(
                 stampMillis,
-                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, List.of()),
+                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of()),
                 knowsInherited,
                 nowNanos);
     }

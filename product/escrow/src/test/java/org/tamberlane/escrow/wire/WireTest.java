@@ -47,7 +47,7 @@ class WireTest {
                                 new Listing(9, 10, 11, 12, false, 13, 14, true, 15, 1),
                                 new Listing(16, 17, 18, 19, true, 20, 21, false, 22, 23)),
                         true,
-                        new LedgerTerms(3, 15, 16, 17, 18, 19, List.of(new BidCount(20, -21)))),
+                        new LedgerTerms(3, 15, 16, 17, 18, 19, 22, List.of(new BidCount(20, -21)))),
                 new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
                 new Message.Ended(1, 2),
                 new Message.FetchDefinitions(1, 2),

@@ -1,0 +1,142 @@
+package org.tamberlane.books.state;
+
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * What the bids of wins reserved beyond their charge, while a further notice may raise their price. It is held on the
+ * bid's day and in no account, so it outlasts a recall and does not cross midnight. It lapses as an account's money
+ * does: when its period closes, but for what uncommitted notices claim.
+ */
+final class KeptMoney {
+    /** Stands for all the periods that have closed. */
+    private static final long CLOSED = -1;
+
+    private record Owner(AccountId account, int day) {
+        Owner(Bid bid) {
+            this(AccountId.of(bid), bid.day());
+        }
+    }
+
+    private static final class Period extends Page {
+        final long number;
+        final Object2LongLinkedOpenHashMap<Owner> nanoUsdByOwner = new Object2LongLinkedOpenHashMap<>();
+
+        Period(long number) {
+            this.number = number;
+        }
+
+        void add(Owner owner, long nanoUsd) {
+            beforeChange();
+            if (nanoUsdByOwner.addTo(owner, nanoUsd) == -nanoUsd) {
+                nanoUsdByOwner.removeLong(owner);
+            }
+        }
+
+        @Override
+        protected void write(WireWriter out) {
+            out.number(number).list(nanoUsdByOwner.object2LongEntrySet(), (item, each) -> {
+                AccountId account = each.getKey().account;
+                item.number(account.brokerLease()).number(account.campaign()).number(account.generation());
+                item.number(each.getKey().day).number(each.getLongValue());
+            });
+        }
+    }
+
+    private final NavigableMap<Long, Period> periods = new TreeMap<>();
+    private final Timeline timeline;
+    private final Claimants claimants;
+    private final CampaignTable campaigns;
+
+    KeptMoney(Timeline timeline, Claimants claimants, CampaignTable campaigns) {
+        this.timeline = timeline;
+        this.claimants = claimants;
+        this.campaigns = campaigns;
+    }
+
+    /** Turns money that the bid's day has been charged into held money. */
+    void keep(Bid bid, long nanoUsd) {
+        var owner = new Owner(bid);
+        Period period = periodOf(bid);
+        move(owner, -nanoUsd, nanoUsd);
+        period.add(owner, nanoUsd);
+        if (period.number == CLOSED) {
+            lapse(period, owner);
+        }
+    }
+
+    /** Charges the bid's day with up to this much of what was kept, and returns how much that was. */
+    long charge(Bid bid, long mostNanoUsd) {
+        var owner = new Owner(bid);
+        Period period = periodOf(bid);
+        long nanoUsd = Math.clamp(mostNanoUsd, 0, period.nanoUsdByOwner.getLong(owner));
+        move(owner, nanoUsd, -nanoUsd);
+        period.add(owner, -nanoUsd);
+        return nanoUsd;
+    }
+
+    void closeDue() {
+        for (Period period : List.copyOf(periods.tailMap(CLOSED, false).values())) {
+            if (!timeline.isOpen(period.number)) {
+                periods.remove(period.number);
+                period.nanoUsdByOwner.forEach(open(CLOSED)::add);
+            }
+        }
+        Period closed = periods.get(CLOSED);
+        if (closed != null) {
+            List.copyOf(closed.nanoUsdByOwner.keySet()).forEach(owner -> lapse(closed, owner));
+            periods.remove(CLOSED, closed.nanoUsdByOwner.isEmpty() ? closed : null);
+        }
+    }
+
+    /** Adds its pages to a list, and returns their count. */
+    int addPagesTo(List<Page> pages) {
+        pages.addAll(periods.values());
+        return periods.size();
+    }
+
+    void read(SnapshotReader snapshot, int pages) throws IOException {
+        for (int left = pages; left > 0; left--) {
+            WireReader in = snapshot.next();
+            Period period = open(in.number());
+            for (int owners = in.index(); owners > 0; owners--) {
+                period.add(new Owner(new AccountId(in.amount(), in.index(), in.index()), in.index()), in.amount());
+            }
+        }
+    }
+
+    private void lapse(Period closed, Owner owner) {
+        long lapsing = closed.nanoUsdByOwner.getLong(owner) - claimants.claimedNanoUsd(owner.account);
+        if (lapsing > 0) {
+            move(owner, 0, -lapsing);
+            closed.add(owner, -lapsing);
+        }
+    }
+
+    private void move(Owner owner, long chargedNanoUsd, long heldNanoUsd) {
+        if (heldNanoUsd != 0) {
+            CampaignBook book = Objects.requireNonNull(campaigns.get(owner.account.campaign()));
+            book.beforeChange();
+            book.move(Objects.requireNonNull(book.day(owner.day)), chargedNanoUsd, heldNanoUsd);
+        }
+    }
+
+    private Period periodOf(Bid bid) {
+        long period = Timeline.periodOf(bid.stampMillis());
+        return open(timeline.isOpen(period) ? period : CLOSED);
+    }
+
+    private Period open(long period) {
+        return periods.computeIfAbsent(period, Period::new);
+    }
+}

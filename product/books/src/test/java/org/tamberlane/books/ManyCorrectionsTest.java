@@ -1,0 +1,117 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.Story.DOLLAR;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+
+/** However many wins await a further notice, each gets it, and the bill stays within the budget. */
+class ManyCorrectionsTest {
+    private static final int WINS = 150_000;
+
+    private Story story = new Story(WINS);
+    private final Story.Holder holder = story.holder().want(WINS);
+
+    @Test
+    void zerosThatAreBilledAMinuteLaterRunUpNoBill() {
+        story = new Story(5);
+        Story.Holder bidder = story.holder();
+        Queue<List<Bid>> bySecond = new ArrayDeque<>();
+        for (int second = 0; second < 200; second++) {
+            bidder.want(bidder.used + 5);
+            List<Bid> bids = bids(bidder, bidder.granted - bidder.used);
+            settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, Custody.NONE);
+            bySecond.add(bids);
+            if (bySecond.size() > 60) {
+                settle(bySecond.remove(), Notice.Kind.WIN, DOLLAR, Custody.NONE);
+            }
+            story.pass(1_000, bidder);
+        }
+        assertThat(story.spend().totals()).isEqualTo(new Totals(5 * DOLLAR, 0, 0, 0, 5, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, DOLLAR / 4})
+    void everyWinIsRaisedToItsPrice(long firstNanoUsd) throws IOException {
+        List<Bid> bids = bids(holder, WINS);
+        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, firstNanoUsd, Custody.NONE);
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(WINS * DOLLAR, 0, 0, 0, WINS, 0));
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void everyTimelyWinIsChargedThoughItsLateRepeatCameFirst() {
+        List<Bid> bids = bids(holder, WINS);
+        var inTime = new Custody(7, holder.stampMillis, true);
+        claimUntilClosed(bids.getFirst(), 1, WINS * DOLLAR);
+        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        assertThat(story.charged()).isZero();
+        settle(bids, Notice.Kind.WIN, DOLLAR, inTime);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(WINS * DOLLAR, 0, 0, 0, WINS, WINS));
+    }
+
+    @Test
+    void theClaimsOfEveryBidderStand() {
+        List<Bid> bids = bids(holder, WINS);
+        claimUntilClosed(bids.getFirst(), 2_500, DOLLAR);
+        assertThat(story.held()).isEqualTo(2_500);
+    }
+
+    @Test
+    void aWinFromBeforeTheUpgradeIsStillCorrected() {
+        story = new Story(1, Format.PRICE_AFTER_ZERO);
+        List<Bid> bids = bids(story.holder().want(1), 1);
+        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, Custody.NONE);
+        assertThat(story.held()).isZero();
+        story.upgrade();
+        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        assertThat(story.charged()).isEqualTo(1);
+    }
+
+    private void claimUntilClosed(Bid bid, int takers, long eachNanoUsd) {
+        List<Claim> claims = List.of(new Claim(AccountId.of(bid), eachNanoUsd));
+        story.pass(Story.UNTIL_CLOSED - 20_000, holder);
+        for (int taker = 7; taker < 7 + takers; taker++) {
+            story.apply(new Command.Keep(new Claims(0, taker, holder.stampMillis, claims, new BitSet(), 0)));
+        }
+        story.pass(20_000, holder);
+    }
+
+    private static List<Bid> bids(Story.Holder holder, long count) {
+        List<Bid> bids = Stream.generate(holder::bid).limit(count).toList();
+        holder.renew();
+        return bids;
+    }
+
+    private void settle(List<Bid> bids, Notice.Kind kind, long costNanoUsd, Custody custody) {
+        for (int from = 0; from < bids.size(); from += 2_000) {
+            List<Notice> notices = new ArrayList<>();
+            for (Bid bid : bids.subList(from, Math.min(bids.size(), from + 2_000))) {
+                notices.add(new Notice(kind, bid, costNanoUsd, 0, custody));
+            }
+            story.apply(new Command.Settle("broker", new Notices(0, 1, notices)));
+        }
+    }
+}
