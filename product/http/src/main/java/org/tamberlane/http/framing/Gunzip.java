@@ -1,77 +1,102 @@
 package org.tamberlane.http.framing;
 
-import static org.tamberlane.http.framing.Inflater.require;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
 
-/** Decompresses one thread's request bodies (RFC 1952), into one buffer. */
+/**
+ * Decompresses one thread's request bodies, into one buffer. It calls libdeflate itself, since the jar's binding leaves
+ * garbage and has no error codes.
+ */
+@SuppressWarnings("restricted")
 public final class Gunzip {
-    /** A block of twelve bytes can cost as much as a thousand symbols. A usual megabyte has under a hundred blocks. */
-    static final int MAX_BLOCKS = 1024;
+    /** A usual megabyte has under a hundred blocks. */
+    private static final int MAX_BLOCKS = 1024;
+    /** So few bytes take a millisecond at worst, whatever their blocks. */
+    private static final int UNCOUNTED_BYTES = 16 * 1024;
+    /** The JSON reader looks this far past its text. */
+    private static final int PADDING_BYTES = 64;
 
-    private static final int HEADER_BYTES = 10;
-    private static final int TRAILER_BYTES = 8;
-    private static final int DEFLATE = 8;
-    private static final int HAS_HEADER_CHECKSUM = 2;
-    private static final int HAS_EXTRA = 4;
-    private static final int HAS_NAME = 8;
-    private static final int HAS_COMMENT = 16;
-    private static final int RESERVED_FLAGS = 0xe0;
+    private static final int SUCCESS = 0;
+    private static final int INSUFFICIENT_SPACE = 3;
 
-    private final Inflater inflater = new Inflater();
-    private final CRC32 checksum = new CRC32();
-    private byte[] plain = {};
+    static {
+        new LibdeflateDecompressor().close(); // Loads the library.
+    }
+
+    private static final MethodHandle ALLOCATE = find("libdeflate_alloc_decompressor", FunctionDescriptor.of(ADDRESS));
+    private static final MethodHandle FREE = find("libdeflate_free_decompressor", FunctionDescriptor.ofVoid(ADDRESS));
+    private static final MethodHandle DECOMPRESS = find(
+            "libdeflate_gzip_decompress_ex",
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+
+    private final MemorySegment decompressor = allocate();
+    /** How many bytes the last member had, and how many it made. */
+    private final MemorySegment sizes = Arena.ofAuto().allocate(JAVA_LONG, 2);
+
+    private final BlockCounter counter = new BlockCounter();
+    private ByteBuffer plain = ByteBuffer.allocate(0);
 
     /** The result is valid until the next call. Bytes after the last gzip member are ignored, as gzip(1) does. */
     ByteBuffer decompress(byte[] bytes, int from, int to, int maxBytes) throws RefusedException {
-        if (plain.length < maxBytes + Inflater.SLACK_BYTES) {
-            plain = new byte[maxBytes + Inflater.SLACK_BYTES];
+        if (plain.capacity() < maxBytes + PADDING_BYTES) {
+            plain = ByteBuffer.allocate(maxBytes + PADDING_BYTES);
         }
         int length = 0;
         int blocks = 0;
         do {
-            inflater.start(bytes, afterHeader(bytes, from, to - TRAILER_BYTES), to - TRAILER_BYTES, plain, length, maxBytes);
-            do {
-                if (++blocks > MAX_BLOCKS) {
-                    throw new RefusedException(Refusal.TOO_MANY_BLOCKS);
-                }
-            } while (inflater.inflateBlock());
-            int added = inflater.outputEnd() - length;
-            checksum.reset();
-            checksum.update(plain, length, added);
-            from = inflater.inputEnd();
-            require(intAt(bytes, from) == (int) checksum.getValue() && intAt(bytes, from + 4) == added);
-            from += TRAILER_BYTES;
-            length += added;
-        } while (startsMember(bytes, from, to));
-        return ByteBuffer.wrap(plain, 0, length);
+            if (to - from > UNCOUNTED_BYTES) {
+                blocks += counter.count(bytes, from, to, MAX_BLOCKS - blocks, maxBytes - length);
+            }
+            int result = decompressMember(bytes, from, to - from, length, maxBytes - length);
+            if (result != SUCCESS) {
+                throw new RefusedException(
+                        result == INSUFFICIENT_SPACE ? Refusal.BODY_TOO_LARGE : Refusal.CORRUPT_GZIP);
+            }
+            from += (int) sizes.getAtIndex(JAVA_LONG, 0);
+            length += (int) sizes.getAtIndex(JAVA_LONG, 1);
+        } while (to - from >= 2 && bytes[from] == 0x1f && bytes[from + 1] == (byte) 0x8b);
+        return plain.clear().limit(length);
     }
 
-    private static boolean startsMember(byte[] bytes, int from, int to) {
-        return to - from >= 2 && shortAt(bytes, from) == 0x8b1f;
-    }
-
-    private static int afterHeader(byte[] bytes, int from, int to) throws RefusedException {
-        require(to - from >= HEADER_BYTES && startsMember(bytes, from, to) && bytes[from + 2] == DEFLATE);
-        int flags = bytes[from + 3];
-        require((flags & RESERVED_FLAGS) == 0);
-        int at = from + HEADER_BYTES;
-        if ((flags & HAS_EXTRA) != 0) {
-            at += 2 + shortAt(bytes, at);
+    private int decompressMember(byte[] bytes, int from, long length, int at, long room) {
+        MemorySegment in = MemorySegment.ofArray(bytes).asSlice(from, length);
+        MemorySegment out = MemorySegment.ofArray(plain.array()).asSlice(at, room);
+        try {
+            return (int) DECOMPRESS.invokeExact(
+                    decompressor.address(), in, length, out, room, sizes.address(), sizes.address() + Long.BYTES);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
         }
-        for (int texts = Integer.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; at++) {
-            require(at < to);
-            texts -= bytes[at] == 0 ? 1 : 0;
+    }
+
+    private static MemorySegment allocate() {
+        try {
+            return ((MemorySegment) ALLOCATE.invokeExact()).reinterpret(Arena.ofAuto(), Gunzip::free);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
         }
-        return at + ((flags & HAS_HEADER_CHECKSUM) != 0 ? 2 : 0);
     }
 
-    private static int shortAt(byte[] bytes, int at) {
-        return (bytes[at] & 0xff) | (bytes[at + 1] & 0xff) << 8;
+    private static void free(MemorySegment decompressor) {
+        try {
+            FREE.invokeExact(decompressor);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
     }
 
-    private static int intAt(byte[] bytes, int at) {
-        return shortAt(bytes, at) | shortAt(bytes, at + 2) << 16;
+    private static MethodHandle find(String name, FunctionDescriptor shape) {
+        return Linker.nativeLinker()
+                .downcallHandle(SymbolLookup.loaderLookup().findOrThrow(name), shape, Linker.Option.critical(true));
     }
 }

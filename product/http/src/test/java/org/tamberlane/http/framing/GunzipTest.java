@@ -32,7 +32,9 @@ class GunzipTest {
             byte[] plain = content(random, i < 6 ? MAX_BYTES : random.nextInt(1 << random.nextInt(18)));
             byte[] rest = i < 6 || random.nextBoolean() ? new byte[0] : content(random, random.nextInt(40_000));
             byte[] body = concat(member(random, plain), rest.length == 0 ? rest : member(random, rest));
-            assertThat(Arrays.equals(decompress(body), concat(plain, rest))).as("case %d", i).isTrue();
+            assertThat(Arrays.equals(decompress(body), concat(plain, rest)))
+                    .as("case %d", i)
+                    .isTrue();
         }
     }
 
@@ -58,7 +60,12 @@ class GunzipTest {
 
     /** Runs of empty blocks: with codes of their own, with the fixed codes, and stored. */
     @ParameterizedTest
-    @ValueSource(strings = {"04c081000000000090ff6b100007020000000040feaf41001c080000000000f9bf060170200000000000e4ff1a", "0208208000", "000000ffff"})
+    @ValueSource(
+            strings = {
+                "04c081000000000090ff6b100007020000000040feaf41001c080000000000f9bf060170200000000000e4ff1a",
+                "0208208000",
+                "000000ffff"
+            })
     void aBodyOfTooManyBlocksIsRefusedThoughItIsValid(String blocks) throws Exception {
         byte[] end = concat(deflate(new Deflater(6, true), TEXT, TEXT.length), trailer(TEXT));
         assertThat(decompress(concat(HEADER, hex(blocks.repeat(200)), end))).isEqualTo(TEXT);
@@ -88,8 +95,10 @@ class GunzipTest {
 
     private byte[] decompress(byte[] body) throws RefusedException {
         ByteBuffer plain = gunzip.decompress(concat(new byte[3], body), 3, 3 + body.length, MAX_BYTES);
-        assertThat(plain.array().length - plain.limit()).isGreaterThanOrEqualTo(64);
-        return Arrays.copyOfRange(plain.array(), plain.position(), plain.limit());
+        assertThat(plain.capacity() - plain.limit()).isGreaterThanOrEqualTo(64);
+        byte[] bytes = new byte[plain.remaining()];
+        plain.get(bytes);
+        return bytes;
     }
 
     /** Bytes of uneven frequency, with repeats near and far. */
@@ -114,7 +123,8 @@ class GunzipTest {
         var deflater = new Deflater(random.nextInt(7), true);
         deflater.setStrategy(random.nextInt(3));
         int flushBytes = 1 + plain.length / (1 + random.nextInt(1 << random.nextInt(8)));
-        return concat(random.nextBoolean() ? HEADER : FULL_HEADER, deflate(deflater, plain, flushBytes), trailer(plain));
+        return concat(
+                random.nextBoolean() ? HEADER : FULL_HEADER, deflate(deflater, plain, flushBytes), trailer(plain));
     }
 
     private static byte[] deflate(Deflater deflater, byte[] plain, int flushBytes) {
