@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -129,15 +129,16 @@ class ConsoleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aPauseWaitsNeitherForAHungNodeNorForItsReads(boolean hung, @TempDir Path dir) throws IOException {
+    @CsvSource({"true, 127.0.0.1", "false, 127.0.0.1", "true, localhost"})
+    void aPauseWaitsNeitherForAHungNodeNorForItsReads(boolean hung, String host, @TempDir Path dir) throws IOException {
         var reads = new CompletableFuture<Boolean>();
         try (var nodes = new TestPair(dir)) {
             nodes.first.put(campaign("sale"));
             nodes.second.put(campaign("sale"));
-            browser.get(nodes.first.uri("/#token=" + TestApi.token("write")).toString());
+            String console = "http://" + host + ":" + nodes.first.uri("/").getPort();
+            browser.get(console + "/#token=" + TestApi.token("write"));
             awaitText("main h1", "Fleet");
-            browser.get(nodes.first.uri("/#/campaigns/sale").toString());
+            browser.get(console + "/#/campaigns/sale");
             WebElement pause = control("#pause");
             var reading = new CompletableFuture<Boolean>();
             nodes.first.shardOf("sale").beforeCatchUp = () -> {
@@ -170,6 +171,35 @@ class ConsoleTest {
 
         awaitText("#outcome", "The budget is saved.");
         assertThat(stored()).isEqualTo("30.00 active");
+    }
+
+    @Test
+    void anotherTabsBudgetDoesNotRewriteTheFieldUnderTheCursor() {
+        open("write", "campaigns/sale");
+        typeBudget("");
+        new Actions(browser).sendKeys(Keys.HOME, Keys.ARROW_RIGHT).perform();
+        api.patch("sale", "{\"daily_budget\": 12}");
+        awaitText("#outcome", "changed to $12.00");
+
+        new Actions(browser).sendKeys(Keys.BACK_SPACE, "2", Keys.ENTER).perform();
+
+        awaitText("#outcome", "The budget is saved.");
+        assertThat(stored()).isEqualTo("200.00 active");
+    }
+
+    @Test
+    void aPauseThatNoNodeAnswersIsSaidToBeUnconfirmed() {
+        open("write", "campaigns/sale");
+        WebElement pause = control("#pause");
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try {
+            pause.click();
+            awaitText("#outcome", "Not confirmed yet");
+        } finally {
+            awake.complete(true);
+        }
+        awaitText("#outcome", "Paused.");
     }
 
     @Test

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.cli.BiddingCommand;
+import org.tamberlane.admin.cli.CampaignsCommand;
 import picocli.CommandLine;
 
 /** A command that was given only the address of a node which has lost its majority. */
@@ -48,6 +52,45 @@ class OtherNodesTest {
     }
 
     @Test
+    @Timeout(30)
+    void anImportIsNotSentToAHungNode(@TempDir Path dir) throws IOException {
+        var awake = new CompletableFuture<Boolean>();
+        nodes.first.awake = awake;
+        nodes.first.shards.forEach(shard -> shard.beforeSubmit = _ -> {});
+        Path file = Files.writeString(dir.resolve("cut.jsonl"), campaign("a").toString());
+
+        String urls = nodes.first.uri("/") + "," + nodes.second.uri("/");
+        assertThat(new CommandLine(new CampaignsCommand())
+                        .execute("import", file.toString(), "--url", urls, "--token", TestApi.token("write")))
+                .isZero();
+
+        nodes.second.get("/v1/campaigns/a").expect(200);
+        awake.complete(true);
+        nodes.first.get("/v1/campaigns/a").expect(404);
+    }
+
+    @Test
+    @Timeout(30)
+    void itSaysThatAStopIsNotConfirmedAndGoesOnWaiting() {
+        var awake = new CompletableFuture<Boolean>();
+        nodes.second.awake = awake;
+        var said = new StringWriter() {
+            @Override
+            public void flush() {
+                awake.complete(true);
+            }
+        };
+
+        assertThat(new CommandLine(new BiddingCommand())
+                        .setErr(new PrintWriter(said, true))
+                        .execute(
+                                "stop", "--url", nodes.second.uri("/").toString(), "--token", TestApi.token("operate")))
+                .isZero();
+
+        assertThat(said.toString()).startsWith("The switch is not confirmed yet");
+    }
+
+    @Test
     void itsTokenGoesToNoPlainAddressIfItCameThroughATunnel() {
         assertThat(stopBidding("http://localhost:" + nodes.first.uri("/").getPort()))
                 .isNotZero();
@@ -55,13 +98,14 @@ class OtherNodesTest {
     }
 
     @Test
-    void onlyALedgerNodesOwnPageMayCallAnother() {
+    void aPageElsewhereCanReadAnswersOnlyWithAToken() {
         nodes.second.put(campaign("a")).expect(201);
-        String own = nodes.first.uri("").toString();
-        for (String origin : List.of(own, "http://elsewhere.example")) {
-            var answer = nodes.second.call("GET", "/v1/campaigns/a", "", "Origin", origin);
+        String origin = "http://elsewhere.example";
+        for (String token : List.of(TestApi.token("read"), "wrong")) {
+            var answer = nodes.second.call(
+                    "GET", "/v1/campaigns/a", "", "Origin", origin, "Authorization", "Bearer " + token);
             assertThat(answer.response().headers().allValues("Access-Control-Allow-Origin"))
-                    .isEqualTo(origin.equals(own) ? List.of(own) : List.of());
+                    .isEqualTo(token.equals("wrong") ? List.of() : List.of(origin));
         }
     }
 

@@ -16,6 +16,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
@@ -30,11 +35,15 @@ import org.tamberlane.command.UserError;
 public final class AdminClient implements AutoCloseable {
     private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+    private static final long NEXT_NODE_MILLIS = 500;
     private static final int MAX_LISTED_ROWS = 50;
 
     private final List<URI> urls;
     private final String token;
     private final HttpClient http;
+    private boolean foundAwakeNode;
+
+    private record Attempt(URI url, Future<HttpResponse<InputStream>> answer) {}
 
     /** A refusal that the caller can overrule. */
     static final class Conflict extends UserError {
@@ -95,47 +104,73 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** The body of a successful answer. A refusal becomes a {@link UserError}. */
+    /** The body of a successful answer, from a node that has just been seen to be awake. A refusal becomes a {@link UserError}. */
     public InputStream send(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
-        return send(path, ANSWER_LIMIT, complete);
+        if (urls.size() > 1 && !foundAwakeNode) {
+            // A frozen node would carry the call out when it wakes, so only a harmless one may find that out.
+            try (InputStream _ = sendToAny("/v1/nodes", _ -> {})) {
+                foundAwakeNode = true;
+            } catch (IOException e) {
+                throw brokeOff(e);
+            }
+        }
+        return send(path, Long.MAX_VALUE, complete);
     }
 
-    /** @param patience how long a node may be silent while there is another to try */
-    InputStream send(String path, Duration patience, Consumer<HttpRequest.Builder> complete)
+    /** As {@link #send}, for a call that counts once however many nodes get it. It asks another while one is silent. */
+    InputStream sendToAny(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
+        return send(path, NEXT_NODE_MILLIS, complete);
+    }
+
+    private InputStream send(String path, long patienceMillis, Consumer<HttpRequest.Builder> complete)
             throws InterruptedException {
         List<String> failures = new ArrayList<>();
         String key = UUID.randomUUID().toString();
-        for (int tried = 0; tried < urls.size(); tried++) {
-            URI url = urls.get(tried);
-            var request = HttpRequest.newBuilder(URI.create(url.toString().replaceAll("/+$", "") + path))
-                    .timeout(tried + 1 < urls.size() ? patience : ANSWER_LIMIT)
-                    .header(EditKeys.HEADER, key)
-                    .header("Authorization", "Bearer " + token);
-            complete.accept(request);
-            try {
-                HttpResponse<InputStream> response =
-                        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-                if (response.statusCode() / 100 == 2) {
-                    Collections.rotate(urls, -tried);
-                    return response.body();
-                }
-                String reason = reason(response);
-                if (response.statusCode() == 409) {
-                    throw new Conflict(reason);
-                }
-                if (response.statusCode() != 503) {
-                    throw new UserError(reason);
-                }
-                failures.add(url + ": " + reason);
-                learnNodes(url, response);
-            } catch (SSLHandshakeException e) {
-                failures.add(url + ": " + e.getMessage()
-                        + "\n  If a private authority signed its certificate, pass --ca-file.");
-            } catch (IOException e) {
-                failures.add(url + ": " + e);
+        BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+        for (int asked = 0; failures.size() < urls.size(); ) {
+            if (asked < urls.size()) {
+                URI url = urls.get(asked++);
+                var request = HttpRequest.newBuilder(URI.create(url.toString().replaceAll("/+$", "") + path))
+                        .timeout(ANSWER_LIMIT)
+                        .header(EditKeys.HEADER, key)
+                        .header("Authorization", "Bearer " + token);
+                complete.accept(request);
+                var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+                var _ = answer.whenComplete((_, _) -> ended.add(new Attempt(url, answer)));
+            }
+            Attempt attempt = ended.poll(patienceMillis, TimeUnit.MILLISECONDS);
+            InputStream body = attempt == null ? null : bodyOf(attempt, failures);
+            if (body != null) {
+                return body;
             }
         }
         throw new UserError("no ledger node could serve the call:\n  " + String.join("\n  ", failures));
+    }
+
+    /** Null, with one more failure, if another node may do better. */
+    private @Nullable InputStream bodyOf(Attempt attempt, List<String> failures) throws InterruptedException {
+        try {
+            HttpResponse<InputStream> response = attempt.answer.get();
+            if (response.statusCode() / 100 == 2) {
+                Collections.rotate(urls, -urls.indexOf(attempt.url));
+                return response.body();
+            }
+            String reason = reason(response);
+            if (response.statusCode() != 503) {
+                throw response.statusCode() == 409 ? new Conflict(reason) : new UserError(reason);
+            }
+            failures.add(attempt.url + ": " + reason);
+            learnNodes(attempt.url, response);
+        } catch (ExecutionException e) {
+            failures.add(attempt.url + ": "
+                    + (e.getCause() instanceof SSLHandshakeException refusal
+                            ? refusal.getMessage()
+                                    + "\n  If a private authority signed its certificate, pass --ca-file."
+                            : e.getCause()));
+        } catch (IOException e) {
+            failures.add(attempt.url + ": " + e);
+        }
+        return null;
     }
 
     /** Makes a call that has no body and no answer, waiting up to {@code limit} for it to end. */

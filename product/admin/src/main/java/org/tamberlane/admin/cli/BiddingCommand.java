@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.time.Duration;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.Subcommand;
@@ -19,9 +19,6 @@ import picocli.CommandLine.Parameters;
         name = "bidding",
         description = "The stop switch, for everything, a region or an exchange. Wins are still taken.")
 public final class BiddingCommand extends AdminCommand implements Subcommand {
-    /** A hung node must not keep the bidding going. */
-    private static final Duration NEXT_NODE_AFTER = Duration.ofSeconds(1);
-
     @Parameters(paramLabel = "ACTION", arity = "0..1", description = "stop, start or status (the default).")
     private String action = "status";
 
@@ -51,10 +48,15 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
                 .put("region", region)
                 .put("exchange", exchange)
                 .toString();
-        return client.send(
-                "/v1/bidding",
-                NEXT_NODE_AFTER,
-                request -> request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body)));
+        Future<?> warning = warnUnlessConfirmed("The switch");
+        try {
+            return client.sendToAny(
+                    "/v1/bidding",
+                    request ->
+                            request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body)));
+        } finally {
+            warning.cancel(false);
+        }
     }
 
     private void print(JsonNode state) {

@@ -14,6 +14,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.json.Json;
@@ -44,7 +46,8 @@ final class ImportCommand extends AdminCommand {
 
     @Option(
             names = {"-y", "--yes"},
-            description = "Raise a budget or a price more than tenfold without asking, as a script must.")
+            description =
+                    "Raise a budget or a price more than tenfold, or remove a total budget, without asking, as a script must.")
     private boolean yes;
 
     @Override
@@ -80,6 +83,7 @@ final class ImportCommand extends AdminCommand {
     private void send(AdminClient client, byte[] bytes, boolean refuseSteepRaises) throws InterruptedException {
         String path = AdminClient.path(
                 "/v1/campaigns", "dry_run", dryRun, "progress", true, "refuse_steep_raises", refuseSteepRaises);
+        Future<?> warning = dryRun ? CompletableFuture.completedFuture(null) : warnUnlessConfirmed("The import");
         try (InputStream answer = client.send(
                 path,
                 request -> request.header("Content-Type", contentType(bytes))
@@ -87,6 +91,8 @@ final class ImportCommand extends AdminCommand {
             report(outcome(new BufferedReader(new InputStreamReader(answer, UTF_8))));
         } catch (IOException e) {
             throw new UserError("the import broke off midway; it is safe to run it again", e);
+        } finally {
+            warning.cancel(false);
         }
     }
 

@@ -7,7 +7,7 @@ import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.web.WebRequest;
 
-/** Tells a client where else to try, and lets a console that one ledger node served call the others, and nothing else. */
+/** Tells a client where else to try, and lets a console call every ledger node. A page elsewhere reads nothing without a token. */
 public record OtherNodes(Supplier<FleetConfig> fleet) {
     public static final String HEADER = "Admin-Nodes";
 
@@ -25,12 +25,16 @@ public record OtherNodes(Supplier<FleetConfig> fleet) {
                 "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' "
                         + listed);
         String origin = request.header("Origin").orElse("");
-        if (!origins.contains(origin)) {
+        boolean preflight = request.method().equals("OPTIONS");
+        if (origin.isEmpty()
+                || !(preflight
+                        || origins.contains(origin)
+                        || Router.tokenOf(request, now.adminTokens()).isPresent())) {
             return false;
         }
         request.setAnswerHeader("Access-Control-Allow-Origin", origin);
-        request.setAnswerHeader("Access-Control-Expose-Headers", HEADER);
-        if (!request.method().equals("OPTIONS")) {
+        if (!preflight) {
+            request.setAnswerHeader("Access-Control-Expose-Headers", HEADER);
             return false;
         }
         request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");

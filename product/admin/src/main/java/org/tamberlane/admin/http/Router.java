@@ -3,6 +3,7 @@ package org.tamberlane.admin.http;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -78,19 +79,14 @@ public final class Router {
     }
 
     private String authorize(WebRequest request, AdminToken.Role needed, Reply reply) {
-        String header = request.header("Authorization").orElse("");
-        boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-        AdminToken token = tokens.get().stream()
-                .filter(known -> bearer
-                        && known.secret()
-                                .matches(header.substring(BEARER.length()).strip()))
-                .findFirst()
-                .orElse(null);
+        AdminToken token = tokenOf(request, tokens.get()).orElse(null);
         if (token == null) {
             reply.header("WWW-Authenticate", "Bearer");
             throw new Problem(
                     Status.UNAUTHORIZED,
-                    bearer ? "this is not one of the fleet's admin tokens" : "send Authorization: Bearer TOKEN");
+                    bearerOf(request).isPresent()
+                            ? "this is not one of the fleet's admin tokens"
+                            : "send Authorization: Bearer TOKEN");
         }
         request.keepConnection();
         if (token.role().compareTo(needed) < 0) {
@@ -100,6 +96,20 @@ public final class Router {
                             .formatted(token.name(), Json.name(token.role()), Json.name(needed)));
         }
         return token.name();
+    }
+
+    /** The one of these tokens that the request shows. */
+    static Optional<AdminToken> tokenOf(WebRequest request, List<AdminToken> known) {
+        return bearerOf(request)
+                .flatMap(shown -> known.stream()
+                        .filter(token -> token.secret().matches(shown))
+                        .findFirst());
+    }
+
+    private static Optional<String> bearerOf(WebRequest request) {
+        return request.header("Authorization")
+                .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+                .map(header -> header.substring(BEARER.length()).strip());
     }
 
     private static Problem classify(WebRequest request, RuntimeException e) {

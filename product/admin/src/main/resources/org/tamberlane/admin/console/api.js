@@ -16,11 +16,14 @@ export const signOut = () => sessionStorage.removeItem(TOKEN);
 /** @type {(token: string) => void} */
 export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
 
-/** The origins to try, the last that served first. The others are known only to a page that a ledger node served. */
+/** The origins to try, the last that served first. */
 let origins = [location.origin];
 
+/** From an address that the fleet does not list, such as a tunnel's, the token goes only where no network can read it. */
+const PRIVATE_ORIGIN = /^(https:\/\/|http:\/\/(localhost|127(\.\d+){3}|\[::1]):)/;
+
 /** How long a node may be silent before the next is asked as well. A node with no majority refuses an edit in 0.5 s. */
-const NEXT_NODE_MILLIS = { edit: 700, read: 2000 };
+const NEXT_NODE_MILLIS = { edit: 500, read: 2000 };
 
 /**
  * The first answer that is not a 503, or else the last failure. An edit's key makes it count once, however many nodes get it.
@@ -64,8 +67,9 @@ function fetchAnywhere(path, token, request) {
       const isResponse = outcome instanceof Response;
       const nodes = (isResponse && outcome.headers.get("Admin-Nodes")?.split(" ")) || [];
       answered = isResponse && outcome.status !== 503;
-      if (nodes.includes(location.origin)) {
-        origins = [...new Set([answered ? origin : origins[0], ...nodes])];
+      if (nodes.length > 0) {
+        const safe = nodes.filter((node) => nodes.includes(location.origin) || PRIVATE_ORIGIN.test(node));
+        origins = [...new Set([answered ? origin : origins[0], location.origin, ...safe])];
       }
       if (answered) {
         clearTimeout(timer);

@@ -6,6 +6,8 @@ import { dollars } from "./format.js";
 /** After Pause becomes Resume or back, a click that was meant for the old label does nothing. */
 const RELABELLED_MILLIS = 1000;
 
+/** An edit that has had no answer for this long is reported as not in force. */
+const UNCONFIRMED_MILLIS = 2500;
 /** How often a budget is sent while other fields keep changing under it. */
 const ATTEMPTS = 3;
 
@@ -26,6 +28,8 @@ export function campaignControls(path, show) {
   let sending = false;
   let relabelling = 0;
 
+  const hasCursor = () => document.activeElement === budget;
+
   /** @type {(fresh: any) => void} */
   function follow(fresh) {
     const label = fresh.status === "active" ? "Pause" : "Resume";
@@ -36,6 +40,9 @@ export function campaignControls(path, show) {
         update();
       }, RELABELLED_MILLIS);
     }
+    if (!sending && hasCursor() && campaign && fresh.daily_budget !== campaign.daily_budget) {
+      say("amber", `The budget has just been changed to ${dollars(fresh.daily_budget)}.`);
+    }
     campaign = fresh;
     pause.textContent = label;
     update();
@@ -43,13 +50,9 @@ export function campaignControls(path, show) {
 
   function update() {
     element.hidden = false;
-    if (replacing === null && budget.value !== campaign.daily_budget) {
-      // A new value drops the selection, and what the user typed to replace the old one would be added to its end.
-      const focused = document.activeElement === budget;
+    // New text under the cursor would give the user's next keys another meaning.
+    if (replacing === null && !hasCursor()) {
       budget.value = campaign.daily_budget;
-      if (focused) {
-        budget.select();
-      }
     }
     budget.readOnly = sending;
     save.disabled = sending || replacing === null;
@@ -70,11 +73,16 @@ export function campaignControls(path, show) {
     sending = true;
     say("blue", "Saving…");
     update();
+    const warning = setTimeout(
+      () => say("bad", "Not confirmed yet, so the campaign may be bidding as before. Still trying…"),
+      UNCONFIRMED_MILLIS,
+    );
     try {
       await edit();
     } catch (error) {
       say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`);
     }
+    clearTimeout(warning);
     sending = false;
     update();
   }
@@ -103,6 +111,8 @@ export function campaignControls(path, show) {
         show(await call(path));
       }
     }
+    // The user's own Save ends the typing. The field shows what came of it, with no cursor to be misled by.
+    budget.blur();
     replacing = null;
     unconfirmed = null;
   }
@@ -111,6 +121,7 @@ export function campaignControls(path, show) {
     replacing ??= campaign.daily_budget;
     update();
   };
+  budget.onblur = update;
   form.onsubmit = (event) => {
     event.preventDefault();
     if (!save.disabled) {
