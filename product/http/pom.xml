@@ -52,31 +52,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- As on a system that has neither epoll nor BoringSSL. -->
-          <execution>
-            <id>without-natives</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <includes>
-                <include>**/HttpListenerTest.java</include>
-              </includes>
-              <reportNameSuffix>without-natives</reportNameSuffix>
-              <systemPropertyVariables>
-                <io.netty.transport.noNative>true</io.netty.transport.noNative>
-                <io.netty.handler.ssl.noOpenSsl>true</io.netty.handler.ssl.noOpenSsl>
-              </systemPropertyVariables>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -66,8 +66,12 @@ final class Bidder implements Service {
         try {
             listener = HttpListener.start(
                     listenerSettings(node),
-                    _ -> new Router(
-                            settings, new BidEndpoint(parts, threads.getAndIncrement()), uplink.committers(), meters));
+                    answers -> new Router(
+                            settings,
+                            new BidEndpoint(parts, threads.getAndIncrement()),
+                            uplink.committers(),
+                            answers,
+                            meters));
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
@@ -89,6 +93,7 @@ final class Bidder implements Service {
                 self.listenOn(self.bidPort()).resolve(),
                 https == null ? null : https.loadForNetty(),
                 self.threads(),
+                HttpListener.MAX_CONNECTIONS,
                 Auctioneer.MAX_BODY_BYTES,
                 template.idleTimeout(),
                 template.kernelGuard());

@@ -1,146 +1,168 @@
 package org.tamberlane.http;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.http.Places.Place;
+import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.Refusal;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.http.socket.ClientSocket;
 
-/** One client's requests, handed to the handler and answered in order. It belongs to its worker's thread. */
-@SuppressWarnings("FutureReturnValueIgnored")
-final class Connection implements ClientSocket.Listener, Responder {
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int MAX_WAITING_ANSWERS = 4096;
-    /** Closing with input unread resets the connection, which can destroy the last answer. */
-    private static final Duration LINGER = Duration.ofSeconds(2);
+/**
+ * One client's requests, handed to the handler and answered in order. It belongs to its worker's thread.
+ *
+ * <p>A request is handled as soon as it has been read whole, and a socket is closed only once it has been read to its end. So
+ * however a connection ends, it takes no request with it.
+ */
+final class Connection implements Responder {
+    /** Enough to tell what a new connection is for. */
+    static final int PROBE_BYTES = 1024;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int FIRST_READ_BYTES = 4 * 1024;
+    private static final int PATIENT_READ_BYTES = 16 * 1024;
+    private static final int MOST_WAITING_ANSWERS = 1024;
+    private static final int MOST_UNSENT_BYTES = 64 * 1024;
+    /** Input that comes after a socket is cut resets the connection, which can destroy the last answer. */
+    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    final ClientSocket socket;
     private final Worker worker;
-    private final ClientSocket socket;
-    private final Outbox outbox;
     private final long openedNanos = System.nanoTime();
 
-    /** Present while there are bytes to serve. */
+    /** Present while a request is unfinished. */
     private @Nullable RequestReader reader;
 
     private @Nullable Place firstWaiting;
     private @Nullable Place lastWaiting;
     private int waiting;
+    private int postponedBytes;
+    private int heldBytes;
+    private int readBytes = FIRST_READ_BYTES;
 
-    private long arrivalNanos;
-    private long lastReadArrivalNanos;
-    private long lastRequestNanos = openedNanos;
-    private long receivedMillis;
-    private boolean acceptsGzip;
-    private boolean serving;
-    private boolean postponed;
-    private boolean awaitsTurn;
-    private boolean writeQueued;
-    /** The request being handled, or an earlier one, is the last that will be answered. */
-    private boolean ending;
-
+    private long unfinishedSinceNanos;
+    private long cutAtNanos;
+    private boolean keyed;
+    private boolean sentUrgent;
+    private boolean patient;
+    /** It is in the worker's queue of patient connections, and is not polled for input. */
+    private boolean queued;
+    /** An earlier request's answer is the last. */
     private boolean ended;
-    private boolean inputClosed;
+
+    private boolean closed;
+
+    // Of the request being handled.
+    private @Nullable Request request;
+    private long arrivalNanos;
+    private boolean behind;
+    private boolean last;
+    private boolean unheard;
 
     Connection(Worker worker, ClientSocket socket) {
         this.worker = worker;
         this.socket = socket;
-        outbox = new Outbox(worker.output, socket);
+        cutAtNanos = openedNanos + worker.idleNanos;
     }
 
-    @Override
-    public void received(ByteBuf bytes, long earliestArrivalNanos) {
-        while (bytes.isReadable() && !ending) {
-            int length = Math.min(bytes.readableBytes(), worker.input.length);
-            bytes.readBytes(worker.input, 0, length);
-            if (!postponed) {
-                lastReadArrivalNanos = earliestArrivalNanos;
-            }
-            if (reader == null) {
-                reader = worker.lendReader();
-                arrivalNanos = lastReadArrivalNanos;
-            }
-            serve(reader, length);
+    /** Handles the requests that these bytes complete, and keeps the rest. */
+    void serve(byte[] input, int from, int to) {
+        RequestReader requests = reader;
+        if (requests == null) {
+            requests = worker.lendReader();
+            unfinishedSinceNanos = socket.arrivalNanos();
         }
-    }
-
-    /** Serves what the reader holds, and {@code newBytes} more from the worker's array. */
-    private void serve(RequestReader requests, int newBytes) {
-        boolean keepsBytes = false;
-        serving = true;
-        postponed = awaitsTurn;
-        try {
-            requests.feed(worker.input, newBytes);
-            Request request;
-            while (!ending && !postponed && (request = requests.peek()) != null) {
-                handle(request, requests);
-            }
-            if (!ending && !postponed && requests.takeExpectation()) {
-                send(Answer.CONTINUE);
-            }
-            if (!ending && !requests.isEmpty()) {
-                requests.keepRest();
-                keepsBytes = true;
-            }
-        } catch (RefusedException e) {
-            ending = true;
-            postponed = false;
-            send(e.refusal().answer());
-        } catch (RuntimeException e) {
-            LOG.error("Failed to serve a request", e);
-            ending = true;
-            socket.close();
-        } finally {
-            serving = false;
-            if (!keepsBytes) {
-                returnReader();
+        requests.feed(input, from, to);
+        int others = 0;
+        for (Request next; (next = peek(requests)) != null; requests.advance()) {
+            take(next.closes() || (worker.isDraining() && !requests.hasMore()));
+            arrivalNanos = earliestOf(unfinishedSinceNanos, next.receivedMillis());
+            unfinishedSinceNanos = socket.arrivalNanos();
+            Kind kind = handle(next);
+            worker.count(kind);
+            sentUrgent |= kind == Kind.URGENT;
+            others += kind == Kind.URGENT ? 0 : 1;
+            patient = others > (sentUrgent ? 1 : 0);
+            if (!keyed && kind != Kind.KEYLESS) {
+                markKeyed();
             }
         }
-    }
-
-    private void handle(Request request, RequestReader requests) {
-        worker.clock.countRequest();
-        worker.turns.countRequest();
-        acceptsGzip = request.acceptsGzip();
-        receivedMillis = request.receivedMillis();
-        if (receivedMillis != Request.NOT_STAMPED) {
-            countWaitInBalancer();
-        }
-        ending = request.closes() || (worker.isDraining() && !requests.hasMore());
-        try {
-            worker.handler.handle(request, this);
-        } catch (RefusedException e) {
-            send(e.refusal().answer());
-        }
-        if (postponed) {
-            ending = false;
+        requests.keepRest();
+        if (requests.isEmpty()) {
+            reader = null;
+            worker.takeBack(requests);
         } else {
-            requests.advance();
-            arrivalNanos = lastReadArrivalNanos;
-            lastRequestNanos = worker.clock.emptyAtNanos();
+            reader = requests;
+            greet(requests);
         }
     }
 
-    /** A stamp can only make a request older, so a wrong clock leaves the socket's own date in force. */
-    private void countWaitInBalancer() {
+    private @Nullable Request peek(RequestReader requests) {
+        while (true) {
+            try {
+                return requests.peek();
+            } catch (RefusedException e) {
+                take(true);
+                send(e.refusal().answer());
+            }
+        }
+    }
+
+    /** Makes ready to answer the next request, or to drop the answer if nobody will hear it. */
+    private void take(boolean isLast) {
+        unheard = ended || socket.hasOutputEnded();
+        behind = waiting > 0;
+        last = isLast;
+        if (!unheard) {
+            cutAtNanos = worker.sockets.clock.emptyAtNanos() + worker.idleNanos;
+        }
+        ended |= isLast;
+    }
+
+    /** A balancer's stamp can only make a request older, so a wrong clock leaves the socket's own date in force. */
+    private static long earliestOf(long socketNanos, long receivedMillis) {
+        if (receivedMillis == Request.NOT_STAMPED) {
+            return socketNanos;
+        }
         long nowNanos = System.nanoTime();
         long waitedMillis = Math.clamp(System.currentTimeMillis() - receivedMillis, 0, Integer.MAX_VALUE);
-        arrivalNanos = nowNanos - Math.max(nowNanos - arrivalNanos, TimeUnit.MILLISECONDS.toNanos(waitedMillis));
+        return nowNanos - Math.max(nowNanos - socketNanos, TimeUnit.MILLISECONDS.toNanos(waitedMillis));
     }
 
-    private void returnReader() {
-        if (reader != null) {
-            worker.takeBack(reader);
-            reader = null;
+    private Kind handle(Request next) {
+        request = next;
+        try {
+            return worker.handler.handle(next, this);
+        } catch (RefusedException e) {
+            send(e.refusal().answer());
+            return Kind.URGENT; // Only their bodies are opened.
+        } catch (RuntimeException e) {
+            LOG.error("Failed to serve a request", e);
+            cut();
+            return Kind.KEYLESS;
         }
+    }
+
+    /** Looks at the head of a request whose body is still to come. */
+    private void greet(RequestReader requests) {
+        Request head = requests.peekHead();
+        if (head != null && !keyed && worker.handler.showsKey(head)) {
+            markKeyed();
+        }
+        if (head != null && !ended && requests.takeExpectation()) {
+            take(false);
+            send(Answer.CONTINUE);
+        }
+    }
+
+    private void markKeyed() {
+        keyed = true;
+        socket.markKeyed();
     }
 
     @Override
@@ -151,73 +173,67 @@ final class Connection implements ClientSocket.Listener, Responder {
     @Override
     public long backlogNanos(long nowNanos) {
         // The wait to be accepted is over by now, so shedding would not shorten it.
-        return worker.clock.hasQueue() ? Math.min(nowNanos - lastReadArrivalNanos, nowNanos - openedNanos) : 0;
+        return worker.sockets.clock.hasQueue() ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - openedNanos) : 0;
     }
 
     @Override
     public boolean isOverloaded() {
-        return worker.clock.isOverloaded();
+        return worker.sockets.clock.isOverloaded();
     }
 
     @Override
     public void send(Answer answer) {
-        if (waiting == 0) {
-            outbox.add(answer.bytes(ending));
-        } else {
+        if (unheard) {
+            return;
+        }
+        if (behind) {
             addPlace().answer = answer;
+        } else {
+            worker.outbox.add(socket, answer.bytes(last));
         }
     }
 
     @Override
-    public void sendBefore(long deadlineNanos, ByteBuffer json, Outcome outcome) {
+    public void sendBefore(long deadlineNanos, byte[] json, int length, int tag) {
         boolean added = false;
         try {
-            if (waiting == 0) {
-                long deadlineMillis = receivedMillis == Request.NOT_STAMPED
-                        ? Request.NOT_STAMPED
-                        : receivedMillis + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
-                outbox.add(json, acceptsGzip, ending, deadlineNanos, deadlineMillis, outcome);
-                added = true;
-            } else {
+            if (behind || unheard || request == null) {
                 send(Answer.NO_CONTENT);
+                return;
             }
+            long deadlineMillis = request.receivedMillis() == Request.NOT_STAMPED
+                    ? Request.NOT_STAMPED
+                    : request.receivedMillis() + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
+            worker.outbox.add(socket, json, length, request.acceptsGzip(), last, deadlineNanos, deadlineMillis, tag);
+            added = true;
         } finally {
             if (!added) {
-                outcome.accept(false);
+                worker.handler.settle(tag, false);
             }
         }
     }
 
     @Override
-    public Consumer<Answer> defer() {
-        return addPlace();
+    public int defer() {
+        return (unheard ? worker.places.take() : addPlace()).ticket;
     }
 
     @Override
     public boolean postponeIfBehind() {
-        postponed = waiting > 0;
-        return postponed;
-    }
-
-    @Override
-    public boolean postponeUntilItsTurn(boolean mustWait) {
-        // A request that waits keeps its bytes. With no room for them it would be refused unread, and a win would be
-        // lost.
-        postponed = awaitsTurn = !worker.budget.isHalfUsed() && !worker.turns.take(this, mustWait);
-        return postponed;
-    }
-
-    /** Its turn has come. */
-    void resume() {
-        awaitsTurn = false;
-        if (postponed && reader != null && socket.isOpen()) {
-            serve(reader, 0);
+        if (behind && !unheard && request != null) {
+            Place place = addPlace();
+            place.postponed = request.copy();
+            place.arrivalNanos = arrivalNanos;
+            postponedBytes += request.length();
+            return true;
         }
-        settle();
+        return false;
     }
 
     private Place addPlace() {
-        var place = new Place(ending);
+        Place place = worker.places.take();
+        place.owner = this;
+        place.last = last;
         if (lastWaiting == null) {
             firstWaiting = place;
         } else {
@@ -228,93 +244,110 @@ final class Connection implements ClientSocket.Listener, Responder {
         return place;
     }
 
-    void writeWaiting() {
-        writeQueued = false;
-        while (firstWaiting != null && firstWaiting.answer != null) {
-            outbox.add(firstWaiting.answer.bytes(firstWaiting.last));
-            firstWaiting = firstWaiting.next;
+    /** Answers the requests that no longer wait for an earlier one. */
+    void answerWaiting() {
+        for (Place first; (first = firstWaiting) != null && (first.answer != null || first.postponed != null); ) {
+            firstWaiting = first.next;
+            lastWaiting = firstWaiting == null ? null : lastWaiting;
             waiting--;
-        }
-        if (waiting == 0) {
-            lastWaiting = null;
-            if (postponed && reader != null && socket.isOpen()) {
-                serve(reader, 0);
+            unheard = socket.hasOutputEnded();
+            behind = false;
+            last = first.last;
+            if (first.answer != null) {
+                send(first.answer);
+            } else if (first.postponed != null) {
+                postponedBytes -= first.postponed.length();
+                arrivalNanos = first.arrivalNanos;
+                worker.count(handle(first.postponed));
             }
+            worker.places.release(first);
         }
-        settle();
     }
 
-    /** Flushes, then reads on, holds the client back or ends the connection, as its state requires. */
-    @Override
-    public void settle() {
-        if (serving) {
+    /** Reads on, holds the client back or ends the connection, as its state requires. The outbox must be empty. */
+    void settle() {
+        if (closed) {
             return;
         }
-        outbox.flush();
-        if (!socket.isOpen()) {
+        boolean answered = socket.hasOutputEnded() || (waiting == 0 && socket.unsentBytes() == 0);
+        closed = answered && socket.hasInputEnded();
+        int nowHeld = closed || socket.hasOutputEnded()
+                ? 0
+                : (reader == null ? 0 : reader.heldBytes()) + postponedBytes + socket.heldBytes();
+        worker.countHeld(nowHeld - heldBytes);
+        heldBytes = nowHeld;
+        if (closed) {
+            socket.unwatch();
+            worker.closeLater(this);
             return;
         }
-        if (inputClosed && waiting == 0 && !awaitsTurn) {
-            socket.finish();
-        } else if (ending && waiting == 0) {
-            end();
-        } else if (!inputClosed) {
-            socket.setReading(!postponed && waiting < MAX_WAITING_ANSWERS && socket.isWritable());
+        if (ended && answered && !socket.hasOutputEnded()) {
+            socket.endOutput();
+            cutAtNanos = System.nanoTime() + LINGER_NANOS;
+        }
+        socket.watch(!queued && wantsInput());
+    }
+
+    boolean wantsInput() {
+        return socket.hasOutputEnded()
+                || (waiting < MOST_WAITING_ANSWERS && postponedBytes == 0 && socket.unsentBytes() < MOST_UNSENT_BYTES);
+    }
+
+    /** Whether its next requests are likely to have no deadline. A bid connection may carry a notice now and then. */
+    boolean isPatient() {
+        return patient;
+    }
+
+    boolean isUrgent() {
+        return sentUrgent && !patient;
+    }
+
+    /** How much to read next. All that is read is handled at once, so a connection gets large reads only by needing them. */
+    int readBytes(boolean rationLeft) {
+        if (patient) {
+            return PATIENT_READ_BYTES;
+        }
+        if (!keyed && !rationLeft) {
+            return PROBE_BYTES;
+        }
+        if (socket.wasReadFull()) {
+            readBytes = Math.min(4 * readBytes, ClientSocket.MOST_READ_BYTES);
+        }
+        return readBytes;
+    }
+
+    boolean isKeyed() {
+        return keyed;
+    }
+
+    int heldBytes() {
+        return heldBytes;
+    }
+
+    boolean isQueued() {
+        return queued;
+    }
+
+    void setQueued(boolean queued) {
+        this.queued = queued;
+    }
+
+    /** Gives up the memory that it holds, once what has arrived is read. */
+    void evict() {
+        take(true);
+        send(Refusal.OUT_OF_BUFFERS.answer());
+        cut();
+    }
+
+    void cutIfIdle(long nowNanos) {
+        socket.sendUnsent();
+        if (nowNanos - cutAtNanos > 0 && !queued && (waiting == 0 || socket.hasOutputEnded())) {
+            cut();
         }
     }
 
-    private void end() {
-        if (!ended) {
-            ended = true;
-            socket.setReading(true);
-            socket.finishOutput();
-            worker.loop.schedule(socket::close, LINGER.toNanos(), TimeUnit.NANOSECONDS);
-        }
-    }
-
-    void closeIfIdle(long nowNanos, Duration timeout) {
-        if (waiting == 0 && !awaitsTurn && nowNanos - lastRequestNanos > timeout.toNanos()) {
-            socket.close();
-        }
-    }
-
-    @Override
-    public void inputClosed() {
-        inputClosed = true;
-        settle();
-    }
-
-    @Override
-    public void closed() {
-        ending = true;
-        outbox.flush(); // Nothing can be sent any more, but the outcomes must be told.
-        returnReader();
-        worker.forget(this);
-    }
-
-    /** A request's place in the order of answers. */
-    private final class Place implements Consumer<Answer> {
-        private final boolean last;
-        private @Nullable Answer answer;
-        private @Nullable Place next;
-
-        Place(boolean last) {
-            this.last = last;
-        }
-
-        @Override
-        public void accept(Answer given) {
-            try {
-                worker.loop.execute(() -> {
-                    answer = given;
-                    if (!writeQueued) { // Answers tend to come many at a time, and can share one write.
-                        writeQueued = true;
-                        worker.loop.execute(Connection.this::writeWaiting);
-                    }
-                });
-            } catch (RejectedExecutionException e) {
-                LOG.debug("An answer came after the listener had closed");
-            }
-        }
+    void cut() {
+        worker.outbox.flush();
+        socket.cut();
     }
 }

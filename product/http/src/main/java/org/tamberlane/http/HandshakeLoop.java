@@ -1,79 +1,102 @@
 package org.tamberlane.http;
 
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.Future;
-import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import org.tamberlane.http.arrival.PollClock;
-import org.tamberlane.http.arrival.SocketClock;
-import org.tamberlane.http.tls.Handshake;
-import org.tamberlane.http.tls.Session;
+import org.tamberlane.http.socket.ClientSocket;
+import org.tamberlane.http.socket.SocketThread;
 
 /** A thread for TLS handshakes. Each takes as long as dozens of requests, which a worker's connections can't spare. */
-@SuppressWarnings("FutureReturnValueIgnored")
 final class HandshakeLoop {
-    private static final Duration TICK = Duration.ofMillis(1);
+    private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Keeps a crowd from delaying the last step of the handshakes under way, behind which a request is waiting. */
-    private static final int STARTS_PER_TICK = 8;
+    private static final int STARTS_PER_TURN = 8;
 
-    private final PollClock clock = new PollClock(System::nanoTime);
-    private final EventLoop loop = Transport.startLoop("http-handshake", clock);
+    private record Started(ClientSocket socket, long nanos) {}
+
+    private final SocketThread sockets = new SocketThread();
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Queue<Channel> waiting = new ArrayDeque<>();
-    private final SslContext tls;
-    private final BiConsumer<Channel, Session> next;
-    private boolean ticking;
+    private final Queue<ClientSocket> waiting = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, Started> startedByFd = new LinkedHashMap<>();
+    private final byte[] input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
+    private final BiConsumer<ClientSocket, byte[]> next;
+    private final Thread thread;
+    private volatile boolean closing;
 
-    HandshakeLoop(SslContext tls, BiConsumer<Channel, Session> next) {
-        this.tls = tls;
+    /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
+    HandshakeLoop(BiConsumer<ClientSocket, byte[]> next) {
         this.next = next;
+        thread = HttpListener.startThread("http-handshake", this::run);
     }
 
-    void adopt(Channel channel) {
+    void adopt(ClientSocket socket) {
         connectionCount.incrementAndGet();
-        loop.execute(() -> {
-            waiting.add(channel);
-            if (!ticking) {
-                tick();
-            }
-        });
+        waiting.add(socket);
+        sockets.poller.wake();
     }
 
-    /** Also keeps the clock fresh, for as long as there is a connection to date. */
-    private void tick() {
-        for (int i = 0; i < STARTS_PER_TICK && !waiting.isEmpty(); i++) {
-            start(waiting.remove());
+    private void run() {
+        while (!closing || connectionCount.get() > 0) {
+            for (int i = 0; i < STARTS_PER_TURN && !waiting.isEmpty(); i++) {
+                start(waiting.remove());
+            }
+            long nowNanos = System.nanoTime();
+            // The tick keeps the clock fresh, for as long as there is a connection to date.
+            int ready = sockets.poller.poll(!waiting.isEmpty() ? 0 : startedByFd.isEmpty() ? -1 : 1);
+            sockets.clock.polled(nowNanos, ready);
+            for (int i = 0; i < ready; i++) {
+                Started each = startedByFd.get(sockets.poller.file(i));
+                if (each != null) {
+                    step(each.socket);
+                }
+            }
+            for (Started each : startedByFd.values()) {
+                if (!closing && nowNanos - each.nanos < LIMIT_NANOS) {
+                    break;
+                }
+                each.socket.cut();
+            }
         }
-        ticking = connectionCount.get() > 0;
-        if (ticking) {
-            loop.schedule(this::tick, TICK.toNanos(), TimeUnit.NANOSECONDS);
-        }
+        sockets.close();
     }
 
-    private void start(Channel channel) {
-        // No request can arrive before the handshake has been answered.
-        var arrivals = new SocketClock(clock, System.nanoTime(), System.nanoTime());
-        Future<Session> session = Handshake.start(channel, loop, arrivals, tls);
-        session.addListener(_ -> {
-            if (session.isSuccess()) {
-                next.accept(channel, session.getNow());
-            }
-            connectionCount.decrementAndGet();
-        });
+    private void start(ClientSocket socket) {
+        socket.moveTo(sockets);
+        socket.dateFrom(System.nanoTime());
+        socket.watch(true);
+        startedByFd.put(socket.fd, new Started(socket, System.nanoTime()));
+    }
+
+    private void step(ClientSocket socket) {
+        socket.sendUnsent();
+        int length = socket.receive(input, 0, ClientSocket.MOST_READ_BYTES);
+        if (socket.isInHandshake() && !socket.hasInputEnded()) {
+            socket.watch(true);
+            return;
+        }
+        startedByFd.remove(socket.fd);
+        if (socket.isInHandshake() && length == 0) {
+            socket.close();
+        } else {
+            socket.unwatch();
+            next.accept(socket, Arrays.copyOf(input, length));
+        }
+        connectionCount.decrementAndGet();
     }
 
     int connectionCount() {
         return connectionCount.get();
     }
 
+    /** Hands over the sockets whose handshakes end with what has already arrived, and closes the others. */
     void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        waiting.forEach(channel -> channel.unsafe().closeForcibly());
+        closing = true;
+        sockets.poller.wake();
+        HttpListener.join(thread);
     }
 }

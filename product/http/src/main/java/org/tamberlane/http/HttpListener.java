@@ -1,150 +1,105 @@
 package org.tamberlane.http;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.tamberlane.http.arrival.PollClock;
-import org.tamberlane.http.arrival.SocketClock;
+import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.socket.Acceptor;
+import org.tamberlane.http.socket.ClientSocket;
 
-/** An HTTP/1.1 server for answers that have deadlines. One thread accepts, others do any TLS handshakes, and each connection then stays on one worker. */
-@SuppressWarnings("FutureReturnValueIgnored")
+/** An HTTP/1.1 server for answers that have deadlines. The first worker also accepts, and other threads do any TLS handshakes. */
 public final class HttpListener implements AutoCloseable {
     public static final int MAX_CONNECTIONS = 50_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
-    private static final Duration ACCEPT_TICK = Duration.ofMillis(10);
-    private static final Duration ACCEPT_RETRY = Duration.ofSeconds(1);
-    private static final int ACCEPT_QUEUE = 16_384;
+    private static final byte[] NONE = {};
 
-    private final PollClock acceptClock = new PollClock(System::nanoTime);
-    final EventLoop acceptLoop = Transport.startLoop("http-accept", acceptClock);
-    private final Channel server = Transport.newServerChannel();
+    private final Acceptor acceptor;
     private final List<Worker> workers;
     /** Empty without TLS. */
     private final List<HandshakeLoop> handshakeLoops;
 
-    private HttpListener(ListenerSettings settings, Function<EventLoop, RequestHandler> handlers) {
-        workers = IntStream.range(0, settings.threads())
-                .mapToObj(i -> new Worker(settings, handlers))
+    private final boolean kernelGuarded;
+    private boolean closed;
+
+    private HttpListener(ListenerSettings settings, Function<Answers, RequestHandler> handlers) throws IOException {
+        // The rest of the process's files are for its status port, its links and its spool.
+        acceptor = new Acceptor(
+                settings.address(),
+                settings.tls(),
+                () -> Math.clamp(Libc.fileLimit() / 4 * 3, 1, settings.maxConnections()),
+                this::place);
+        workers = Stream.generate(() -> new Worker(settings, handlers))
+                .limit(settings.threads())
                 .toList();
-        SslContext tls = settings.tls();
-        if (tls == null) {
-            handshakeLoops = List.of();
-            Transport.tickEvery(ACCEPT_TICK, acceptLoop); // With TLS, no request waits in the accept queue.
-        } else {
-            handshakeLoops = Stream.generate(() -> new HandshakeLoop(
-                            tls, (channel, session) -> leastBusyWorker().adopt(channel, session)))
-                    .limit(Math.ceilDiv(settings.threads(), 2))
-                    .toList();
-        }
+        handshakeLoops = Stream.generate(() -> new HandshakeLoop(this::serve))
+                .limit(settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2))
+                .toList();
+        kernelGuarded = settings.kernelGuard() && workers.stream().allMatch(Worker::openGuard);
+        workers.getFirst().startAccepting(acceptor);
     }
 
-    private Worker leastBusyWorker() {
-        return Collections.min(workers, Comparator.comparingInt(Worker::connectionCount));
-    }
-
-    /** Starts listening. {@code handlers} is asked once for each worker's event loop. */
-    public static HttpListener start(ListenerSettings settings, Function<EventLoop, RequestHandler> handlers)
+    /** Starts listening. {@code handlers} is asked once for each worker. */
+    public static HttpListener start(ListenerSettings settings, Function<Answers, RequestHandler> handlers)
             throws IOException {
-        var listener = new HttpListener(settings, handlers);
-        ChannelFuture bound = listener.bind(settings.address());
-        if (!bound.isSuccess()) {
-            listener.close();
-            throw new IOException(
-                    "cannot listen on " + settings.address() + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
-        }
-        return listener;
+        return new HttpListener(settings, handlers);
     }
 
-    private ChannelFuture bind(InetSocketAddress address) {
-        server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE);
-        server.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        // Each turn empties the accept queue, as the clock assumes. On epoll, Netty would take one connection a turn.
-        server.config()
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
-                        .respectMaybeMoreData(false)
-                        .maxMessagesPerRead(Integer.MAX_VALUE));
-        server.pipeline().addLast(new Acceptor());
-        acceptLoop.register(server).syncUninterruptibly();
-        return server.bind(address).awaitUninterruptibly();
+    private void place(ClientSocket accepted) {
+        if (handshakeLoops.isEmpty()) {
+            serve(accepted, NONE);
+        } else {
+            Collections.min(handshakeLoops, Comparator.comparingInt(HandshakeLoop::connectionCount))
+                    .adopt(accepted);
+        }
+    }
+
+    private void serve(ClientSocket socket, byte[] received) {
+        Collections.min(workers, Comparator.comparingInt(Worker::connectionCount))
+                .adopt(socket, received);
     }
 
     public InetSocketAddress address() {
-        return (InetSocketAddress) server.localAddress();
+        return acceptor.address();
     }
 
     public int connections() {
-        return workers.stream().mapToInt(Worker::connectionCount).sum()
-                + handshakeLoops.stream()
-                        .mapToInt(HandshakeLoop::connectionCount)
-                        .sum();
+        return acceptor.openSockets();
     }
 
     /** Whether the kernel, and not only a last look at the clock, keeps late responses from being sent. */
     public boolean isKernelGuarded() {
-        return workers.stream().allMatch(Worker::isKernelGuarded);
+        return kernelGuarded;
     }
 
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */
     public void drain() {
-        server.close().awaitUninterruptibly();
         workers.forEach(Worker::drain);
     }
 
+    /** Every request that has arrived whole is handled before this returns, though it may not be answered. */
     @Override
     public void close() {
-        acceptLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        handshakeLoops.forEach(HandshakeLoop::close);
-        workers.forEach(Worker::close);
+        if (!closed) {
+            closed = true;
+            drain();
+            handshakeLoops.forEach(HandshakeLoop::close);
+            workers.forEach(Worker::close);
+        }
     }
 
-    private final class Acceptor extends ChannelInboundHandlerAdapter {
-        private final SocketClock queue = new SocketClock(acceptClock, System.nanoTime(), System.nanoTime());
+    static Thread startThread(String name, Runnable loop) {
+        return Thread.ofPlatform().name(name).start(loop);
+    }
 
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object accepted) {
-            var channel = (Channel) accepted;
-            if (connections() >= MAX_CONNECTIONS) {
-                channel.unsafe().closeForcibly();
-            } else if (handshakeLoops.isEmpty()) {
-                leastBusyWorker().adopt(channel, queue.earliestArrivalNanos());
-            } else {
-                Collections.min(handshakeLoops, Comparator.comparingInt(HandshakeLoop::connectionCount))
-                        .adopt(channel);
-            }
-        }
-
-        /** Usually the process has run out of file descriptors. */
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            LOG.warn("Cannot accept connections: {}", cause.getMessage());
-            queue.setWatched(false, System.nanoTime());
-            server.config().setAutoRead(false);
-            acceptLoop.schedule(this::resume, ACCEPT_RETRY.toNanos(), TimeUnit.NANOSECONDS);
-        }
-
-        private void resume() {
-            server.config().setAutoRead(true);
-            queue.setWatched(true, System.nanoTime());
+    static void join(Thread thread) {
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 }

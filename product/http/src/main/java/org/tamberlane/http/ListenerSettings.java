@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * @param tls serves HTTPS if present
- * @param threads event loops, apart from the one that accepts
+ * @param threads that serve requests
+ * @param maxConnections lowered to three quarters of the limit on files
  * @param maxBodyBytes applies both before and after decompression
  * @param idleTimeout closes a connection that has completed no request for this long
  * @param kernelGuard whether the kernel enforces deadlines, where it can
@@ -16,6 +17,7 @@ public record ListenerSettings(
         InetSocketAddress address,
         @Nullable SslContext tls,
         int threads,
+        int maxConnections,
         int maxBodyBytes,
         Duration idleTimeout,
         boolean kernelGuard) {}

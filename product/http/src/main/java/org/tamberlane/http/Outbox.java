@@ -1,165 +1,156 @@
 package org.tamberlane.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.JsonResponseEncoder;
 import org.tamberlane.http.socket.ClientSocket;
 
-/** One connection's answers that are encoded but not yet sent. They leave in one send, by the earliest of their deadlines. */
-final class Outbox {
+/**
+ * One worker's answers that are encoded but not yet sent. Those that follow each other for one socket leave in one send,
+ * by the earliest of their deadlines.
+ */
+final class Outbox implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
     /** What an empty socket can be expected to take at once. */
     private static final int FULL_BYTES = 32 * 1024;
+
+    private static final int MOST_ENTRIES = 256;
     /** Far longer than a send takes. */
     private static final long STALL_NANOS = 200_000;
 
-    /** The buffer that one thread's outboxes share. It empties with each round. */
-    static final class Shared implements AutoCloseable {
-        private final JsonResponseEncoder encoder = new JsonResponseEncoder();
-        private final ByteBuf bytes = Unpooled.directBuffer();
-        private int usedBytes;
-        private int outboxesInUse;
-
-        private ByteBuf atEnd() {
-            return bytes.setIndex(usedBytes, usedBytes);
-        }
-
-        @Override
-        public void close() {
-            encoder.close();
-            bytes.release();
-        }
-    }
-
-    /** A response with a deadline. {@code last} announces that the connection closes after it. */
-    private static final class Timed {
-        final int start;
-        final int end;
-        final boolean last;
-        final long deadlineNanos;
-        final Responder.Outcome outcome;
+    /** A response with a deadline, or a run of answers without one. */
+    @SuppressWarnings("NullAway.Init")
+    private static final class Entry {
+        ClientSocket socket;
+        int start;
+        int end;
+        boolean timed;
+        long deadlineNanos;
+        int tag;
+        boolean last;
         boolean maybeSent;
+    }
 
-        @Nullable
-        Timed next;
+    private final RequestHandler handler;
+    private final JsonResponseEncoder encoder = new JsonResponseEncoder();
+    private final Entry[] entries =
+            Stream.generate(Entry::new).limit(MOST_ENTRIES).toArray(Entry[]::new);
+    private byte[] bytes = new byte[2 * FULL_BYTES];
+    private int usedBytes;
+    private int count;
 
-        Timed(int start, int end, boolean last, long deadlineNanos, Responder.Outcome outcome) {
-            this.start = start;
-            this.end = end;
-            this.last = last;
-            this.deadlineNanos = deadlineNanos;
-            this.outcome = outcome;
+    Outbox(RequestHandler handler) {
+        this.handler = handler;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void add(ClientSocket socket, byte[] answer) {
+        makeRoom(answer.length);
+        System.arraycopy(answer, 0, bytes, usedBytes, answer.length);
+        if (count > 0 && entries[count - 1].socket == socket && !entries[count - 1].timed) {
+            usedBytes = entries[count - 1].end += answer.length;
+        } else {
+            addEntry(socket, usedBytes + answer.length).timed = false;
         }
     }
 
-    private final Shared shared;
-    private final ClientSocket socket;
-    private int start;
-    private int end;
-    private @Nullable Timed firstTimed;
-    private @Nullable Timed lastTimed;
-
-    Outbox(Shared shared, ClientSocket socket) {
-        this.shared = shared;
-        this.socket = socket;
-    }
-
-    void add(byte[] answer) {
-        makeRoom().writeBytes(answer);
-        takeWritten();
-    }
-
-    /** Unless this throws, {@code outcome} is told by the next {@link #flush}. */
+    /** Unless this throws, the handler hears of the tag by the next {@link #flush}. */
     void add(
-            ByteBuffer json,
+            ClientSocket socket,
+            byte[] json,
+            int length,
             boolean acceptsGzip,
             boolean last,
             long deadlineNanos,
             long deadlineMillis,
-            Responder.Outcome outcome) {
-        shared.encoder.encode(json, acceptsGzip, last, deadlineMillis, makeRoom());
-        var timed = new Timed(shared.usedBytes, shared.bytes.writerIndex(), last, deadlineNanos, outcome);
-        if (lastTimed == null) {
-            firstTimed = timed;
-        } else {
-            lastTimed.next = timed;
-        }
-        lastTimed = timed;
-        takeWritten();
+            int tag) {
+        makeRoom(length + JsonResponseEncoder.MOST_HEAD_BYTES);
+        Entry entry =
+                addEntry(socket, encoder.encode(json, length, acceptsGzip, last, deadlineMillis, bytes, usedBytes));
+        entry.timed = true;
+        entry.deadlineNanos = deadlineNanos;
+        entry.tag = tag;
+        entry.last = last;
+        entry.maybeSent = false;
     }
 
-    private ByteBuf makeRoom() {
-        if (end != shared.usedBytes || end - start >= FULL_BYTES) {
+    private void makeRoom(int length) {
+        if (usedBytes >= FULL_BYTES || count == MOST_ENTRIES) {
             flush();
         }
-        return shared.atEnd();
+        if (usedBytes + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, usedBytes + length);
+        }
     }
 
-    private void takeWritten() {
-        if (start == end) {
-            start = shared.usedBytes;
-            shared.outboxesInUse++;
-        }
-        end = shared.usedBytes = shared.bytes.writerIndex();
+    private Entry addEntry(ClientSocket socket, int end) {
+        Entry entry = entries[count++];
+        entry.socket = socket;
+        entry.start = usedBytes;
+        entry.end = usedBytes = end;
+        return entry;
     }
 
     /** Sends everything. A response that its deadline or the socket does not allow is replaced by 204. */
+    @SuppressWarnings("ReferenceEquality")
     void flush() {
-        if (start == end) {
-            return;
-        }
-        int from = start;
-        int to = end;
-        Timed first = firstTimed;
-        start = end = 0;
-        firstTimed = lastTimed = null;
+        int entryCount = count;
+        count = usedBytes = 0;
         try {
-            if (first == null) {
-                socket.send(shared.bytes.setIndex(from, to));
-            } else if (!sendTimed(from, to, first)) {
-                sendOneByOne(from, to, first);
+            for (int first = 0, end = 1; first < entryCount; end++) {
+                if (end == entryCount || entries[end].socket != entries[first].socket) {
+                    sendRun(first, end);
+                    first = end;
+                }
             }
         } finally {
-            if (--shared.outboxesInUse == 0) {
-                shared.usedBytes = 0;
-            }
-            for (Timed timed = first; timed != null; timed = timed.next) {
-                timed.outcome.accept(timed.maybeSent);
+            for (int i = 0; i < entryCount; i++) {
+                if (entries[i].timed) {
+                    handler.settle(entries[i].tag, entries[i].maybeSent);
+                }
             }
         }
     }
 
-    private void sendOneByOne(int from, int to, Timed first) {
-        for (Timed timed = first; timed != null; timed = timed.next) {
-            socket.send(shared.bytes.setIndex(from, timed.start));
-            if (!sendTimed(timed.start, timed.end, timed)) {
-                socket.send(shared.atEnd().writeBytes(Answer.NO_CONTENT.bytes(timed.last)));
-            }
-            from = timed.end;
+    private void sendRun(int first, int end) {
+        if (sendTogether(first, end)) {
+            return;
         }
-        socket.send(shared.bytes.setIndex(from, to));
+        for (int i = first; i < end; i++) {
+            if (!sendTogether(i, i + 1)) {
+                byte[] noBid = Answer.NO_CONTENT.bytes(entries[i].last);
+                entries[i].socket.send(noBid, 0, noBid.length);
+            }
+        }
     }
 
-    /** Sends a range of the buffer whose first response with a deadline is {@code first}. */
-    private boolean sendTimed(int from, int to, Timed first) {
-        long deadlineNanos = first.deadlineNanos;
-        for (Timed timed = first; timed != null && timed.end <= to; timed = timed.next) {
-            timed.maybeSent = true; // If the send throws, the response may be out.
-            deadlineNanos += Math.min(0, timed.deadlineNanos - deadlineNanos);
+    /** Returns false if they have a deadline and were not sent. */
+    private boolean sendTogether(int first, int end) {
+        boolean timed = false;
+        long deadlineNanos = 0;
+        for (int i = first; i < end; i++) {
+            Entry entry = entries[i];
+            entry.maybeSent = true; // If the send throws, the response may be out.
+            if (entry.timed && (!timed || entry.deadlineNanos - deadlineNanos < 0)) {
+                timed = true;
+                deadlineNanos = entry.deadlineNanos;
+            }
         }
-        if (socket.sendBefore(deadlineNanos, shared.bytes.setIndex(from, to))) {
+        ClientSocket socket = entries[first].socket;
+        if (!timed) {
+            socket.send(bytes, entries[first].start, entries[end - 1].end);
+        } else if (socket.sendBefore(deadlineNanos, bytes, entries[first].start, entries[end - 1].end)) {
             warnIfStalled(System.nanoTime() - deadlineNanos);
-            return true;
+        } else {
+            for (int i = first; i < end; i++) {
+                entries[i].maybeSent = false;
+            }
+            return false;
         }
-        for (Timed timed = first; timed != null && timed.end <= to; timed = timed.next) {
-            timed.maybeSent = false;
-        }
-        return false;
+        return true;
     }
 
     private static void warnIfStalled(long overrunNanos) {
@@ -168,5 +159,10 @@ final class Outbox {
                     "A bid may have left up to {} microseconds after its last moment: the thread stalled while sending it",
                     overrunNanos / 1000);
         }
+    }
+
+    @Override
+    public void close() {
+        encoder.close();
     }
 }

@@ -3,9 +3,30 @@ package org.tamberlane.http;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
 
-/** Serves the requests of one event loop, on that loop's thread. */
-@FunctionalInterface
+/** Serves the requests of one worker, on that worker's thread. */
 public interface RequestHandler {
-    /** Must answer, defer or postpone the request, or throw before doing so. It keeps neither argument. */
-    void handle(Request request, Responder responder) throws RefusedException;
+    /** What a request turned out to be. */
+    enum Kind {
+        /** It showed a key, and has a deadline. */
+        URGENT,
+        /** It showed a key or a token. Such requests get only a share of each turn. */
+        PATIENT,
+        /** It showed neither. These share with the patient ones, and their connections are the first to be dropped. */
+        KEYLESS
+    }
+
+    /**
+     * Must answer, defer or postpone the request, or throw before doing so. It keeps neither argument. Every request that has
+     * arrived whole comes here, even if its client can no longer be answered.
+     */
+    Kind handle(Request request, Responder responder) throws RefusedException;
+
+    /** Whether a request whose body is still to come shows a key. */
+    boolean showsKey(Request head);
+
+    /** False to leave patient requests in their sockets for now. A few may still come. */
+    boolean hasRoom();
+
+    /** Hears what became of a response with a deadline. {@code maybeSent} is false only if the client will never get it. */
+    void settle(int tag, boolean maybeSent);
 }

@@ -6,109 +6,25 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.tamberlane.http.RawClient.post;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.FilterOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.http.RawClient.Response;
 import org.tamberlane.http.framing.Answer;
-import org.tamberlane.http.framing.RefusedException;
-import org.tamberlane.http.framing.Request;
 
 @ParameterizedClass(name = "https {0}, kernel guard {1}")
 @CsvSource({"false, true", "false, false", "true, true", "true, false"})
 @Timeout(60)
-class HttpListenerTest {
-    private static final int MAX_BODY_BYTES = 8 << 20;
-    private static final int SHORT_DEADLINE_MILLIS = 200;
-    private static final Answer GONE = Answer.error(410, "gone");
-
-    @Parameter(0)
-    boolean https;
-
-    @Parameter(1)
-    boolean kernelGuard;
-
-    private final BlockingQueue<Consumer<Answer>> deferred = new LinkedBlockingQueue<>();
-    private final BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
-    private final Semaphore frozen = new Semaphore(0);
-    private final Semaphore thaw = new Semaphore(0);
-    private final List<RawClient> clients = new ArrayList<>();
-    private final List<Socket> tcpSockets = new ArrayList<>();
-    private final AtomicInteger patientHandled = new AtomicInteger();
-    private final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
-    private volatile boolean patientMustWait;
-    private HttpListener listener;
-    private boolean splitsWrites;
-
-    @BeforeEach
-    void start() throws Exception {
-        listener = start(Duration.ofMinutes(1));
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        for (RawClient client : clients) {
-            client.close();
-        }
-        listener.close();
-    }
-
-    /** {@code /echo/N} returns the body if it can within N ms of the request's arrival. */
-    private void handle(Request request, Responder responder) throws RefusedException {
-        if (request.target().equals("/defer")) {
-            deferred.add(responder.defer());
-        } else if (request.target().equals("/patient")) {
-            if (!responder.postponeUntilItsTurn(patientMustWait)) {
-                patientHandled.incrementAndGet();
-                responder.send(GONE);
-            }
-        } else if (request.target().equals("/count")) {
-            patientCounts.add(patientHandled.get());
-            responder.send(Answer.NO_CONTENT);
-        } else if (request.target().equals("/gone")) {
-            responder.send(GONE);
-        } else if (request.target().equals("/freeze")) {
-            frozen.release();
-            thaw.acquireUninterruptibly();
-            responder.send(Answer.NO_CONTENT);
-        } else if (!responder.postponeIfBehind()) {
-            long allowed = TimeUnit.MILLISECONDS.toNanos(
-                    Long.parseLong(request.target().substring("/echo/".length())));
-            responder.sendBefore(responder.arrivalNanos() + allowed, request.body(), outcomes::add);
-        }
-    }
-
+class HttpListenerTest extends ListenerRig {
     @Test
     void keepsPipelinedAnswersInOrderAroundDeferredOnes() throws Exception {
         RawClient client = connect().send(echo("a") + post("/defer", "", "").repeat(2) + echo("b") + echo("c"));
@@ -144,12 +60,35 @@ class HttpListenerTest {
     }
 
     @Test
-    void aRequestThatMustWaitIsHandledOnceItNeedNotThoughItsClientHasClosedItsSide() throws Exception {
+    void aFloodOnManyConnectionsGetsOnlyAShareOfATurn() throws Exception {
+        String patient = "GET /patient?" + "x".repeat(150) + " HTTP/1.1\r\n\r\n";
+        for (int i = 0; i < 50; i++) {
+            assertThat(connect().send(patient).read().status()).isEqualTo(410);
+        }
+        List<RawClient> flood = List.copyOf(clients);
+        RawClient urgent = connect();
+        assertThat(urgent.send(echo("a")).read().body()).isEqualTo("a");
+        freeze();
+        for (RawClient client : flood) {
+            client.send(patient.repeat(200));
+        }
+        urgent.send(post("/count", "", ""));
+        thaw.release();
+
+        assertThat(patientCounts.take()).isLessThan(500);
+        await(() -> patientHandled.get() == 50 * 201);
+    }
+
+    @Test
+    void requestsThatMustWaitAreHandledOnceTheyNeedNotThoughTheirClientHasClosedItsSide() throws Exception {
+        RawClient client = connect().send(post("/patient", "", ""));
+        assertThat(client.read().status()).isEqualTo(410);
         patientMustWait = true;
-        RawClient client = connect().send(post("/patient", "", "").repeat(2));
-        tcpSockets.getLast().shutdownOutput();
         assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
-        assertThat(patientHandled).hasValue(0);
+        client.send(post("/patient", "", "").repeat(2));
+        tcpSockets.getFirst().shutdownOutput();
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        assertThat(patientHandled).hasValue(1);
 
         patientMustWait = false;
         assertThat(client.read().status()).isEqualTo(410);
@@ -176,11 +115,7 @@ class HttpListenerTest {
     @Test
     void everyRequestInALongAcceptQueueKeepsItsAge() throws Exception {
         assumeFalse(https, "no request is sent before the handshake");
-        listener.acceptLoop.execute(() -> {
-            frozen.release();
-            thaw.acquireUninterruptibly();
-        });
-        frozen.acquire();
+        freeze();
         for (int i = 0; i < 40; i++) {
             connect().send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "late"));
         }
@@ -444,61 +379,5 @@ class HttpListenerTest {
         listener.close();
         listener = start(Duration.ofSeconds(1));
         assertThat(connect().send("POST /ech").isClosedByServer()).isTrue();
-    }
-
-    private HttpListener start(Duration idleTimeout) throws Exception {
-        SslContext tls = null;
-        if (https) {
-            var certificate = new CertificateBuilder()
-                    .subject("CN=localhost")
-                    .setIsCertificateAuthority(true)
-                    .buildSelfSigned();
-            tls = SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build();
-        }
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return HttpListener.start(
-                new ListenerSettings(address, tls, 1, MAX_BODY_BYTES, idleTimeout, kernelGuard), loop -> this::handle);
-    }
-
-    private Socket connectTcp() throws IOException {
-        return new Socket(listener.address().getAddress(), listener.address().getPort()) {
-            @Override
-            public OutputStream getOutputStream() throws IOException {
-                return new FilterOutputStream(super.getOutputStream()) {
-                    @Override
-                    public void write(byte[] bytes, int from, int length) throws IOException {
-                        int early = splitsWrites ? length / 2 : 0;
-                        out.write(bytes, from, early);
-                        LockSupport.parkNanos(
-                                splitsWrites ? TimeUnit.MILLISECONDS.toNanos(2 * SHORT_DEADLINE_MILLIS) : 0);
-                        out.write(bytes, from + early, length - early);
-                    }
-                };
-            }
-        };
-    }
-
-    private RawClient connect() throws Exception {
-        Socket socket = connectTcp();
-        tcpSockets.add(socket);
-        if (https) {
-            SSLContext tls = SSLContext.getInstance("TLS");
-            tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-            socket = tls.getSocketFactory().createSocket(socket, "localhost", socket.getPort(), true);
-        }
-        clients.add(new RawClient(socket));
-        return clients.getLast();
-    }
-
-    private static String echo(String body) {
-        return post("/echo/60000", "", body);
-    }
-
-    private static String gzip(String text) throws IOException {
-        var compressed = new ByteArrayOutputStream();
-        try (var out = new GZIPOutputStream(compressed)) {
-            out.write(text.getBytes(ISO_8859_1));
-        }
-        return compressed.toString(ISO_8859_1);
     }
 }

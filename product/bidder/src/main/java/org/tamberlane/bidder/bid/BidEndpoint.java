@@ -1,7 +1,10 @@
 package org.tamberlane.bidder.bid;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -16,9 +19,13 @@ import org.tamberlane.http.framing.Request;
 
 /** Answers one thread's bid requests, once their key has been checked. */
 public final class BidEndpoint {
+    private record Unsettled(Reservations.@Nullable Held money, int bids, ExchangeMeters meters) {}
+
     private final BidderParts parts;
     private final Reservations reservations;
     private final Auctioneer<Listed> auctioneer;
+    private final List<Unsettled> unsettled = new ArrayList<>();
+    private int settled;
 
     /** {@code thread} must be unique among the endpoints that share these parts: it is part of each bid's id. */
     public BidEndpoint(BidderParts parts, int thread) {
@@ -85,20 +92,30 @@ public final class BidEndpoint {
                 responder.send(Answer.NO_CONTENT);
                 return false;
             }
-            var json = ByteBuffer.wrap(
-                    auctioneer.response().bytes(), 0, auctioneer.response().length());
-            Reservations.Held money = reservations.take();
-            responder.sendBefore(reservations.sendByNanos(), json, maybeSent -> {
-                reservations.settle(money, maybeSent);
-                if (maybeSent) {
-                    meters.countBids(bids);
-                } else {
-                    meters.countNoBid(Decline.UNSENT);
-                }
-            });
+            unsettled.add(new Unsettled(reservations.take(), bids, meters));
+            responder.sendBefore(
+                    reservations.sendByNanos(),
+                    auctioneer.response().bytes(),
+                    auctioneer.response().length(),
+                    unsettled.size() - 1);
             return true;
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.
+        }
+    }
+
+    /** Hears what became of the response that was given this tag. */
+    public void settle(int tag, boolean maybeSent) {
+        Unsettled response = unsettled.get(tag);
+        if (++settled == unsettled.size()) {
+            unsettled.clear();
+            settled = 0;
+        }
+        reservations.settle(response.money, maybeSent);
+        if (maybeSent) {
+            response.meters.countBids(response.bids);
+        } else {
+            response.meters.countNoBid(Decline.UNSENT);
         }
     }
 

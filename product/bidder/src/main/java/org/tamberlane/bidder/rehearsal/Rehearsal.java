@@ -188,11 +188,18 @@ public final class Rehearsal {
         var threads = new AtomicInteger();
         return HttpListener.start(
                 new ListenerSettings(
-                        address, serverTls, THREADS, Auctioneer.MAX_BODY_BYTES, Duration.ofMinutes(1), kernelGuard),
-                _ -> new Router(
+                        address,
+                        serverTls,
+                        THREADS,
+                        HttpListener.MAX_CONNECTIONS,
+                        Auctioneer.MAX_BODY_BYTES,
+                        Duration.ofMinutes(1),
+                        kernelGuard),
+                answers -> new Router(
                         new CurrentSettings(settings),
                         new BidEndpoint(parts, threads.getAndIncrement()),
                         List.of(ledger.committer()),
+                        answers,
                         meters));
     }
 

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,10 +30,11 @@ import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
-import org.tamberlane.http.framing.BufferBudget;
 import org.tamberlane.http.framing.Gunzip;
+import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
 
 /** The request path over a real index and wallet, with a client that the test controls. */
@@ -59,6 +59,7 @@ class RouterTest {
             new BidEndpoint(
                     new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), (_, _, _) -> {}), 0),
             List.of(),
+            (_, _) -> {},
             new Meters(new PrometheusRegistry()));
 
     @BeforeEach
@@ -92,6 +93,20 @@ class RouterTest {
         settings = settings("new-key");
         assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(401);
         assertThat(post("/bid/y?key=new-key", "", BODY, new Client()).status).isEqualTo(404);
+    }
+
+    @Test
+    void tellsWhichUnfinishedRequestsShowAKey() throws Exception {
+        JsonNode answer = new ObjectMapper().readTree(post(URL, "", BODY, new Client()).body);
+        String burl = answer.at("/seatbid/0/bid/0/burl").asText();
+        assertThat(router.showsKey(request(URL, "", ""))).isTrue();
+        assertThat(router.showsKey(request("/bid/x", "X-Api-Key: new-key\r\n", "")))
+                .isTrue();
+        assertThat(router.showsKey(request(burl, "", ""))).isTrue();
+        for (String target : List.of("/", "/bid/x", "/bid/y?key=new-key", burl.replace("/win/", "/win/A"))) {
+            assertThat(router.showsKey(request(target, "", ""))).isFalse();
+            assertThat(router.handle(request(target, "", BODY), new Client())).isEqualTo(Kind.KEYLESS);
+        }
     }
 
     @Test
@@ -263,13 +278,17 @@ class RouterTest {
     }
 
     private Client post(String target, String headers, String body, Client client) throws Exception {
+        router.handle(request(target, headers, body), client);
+        return client;
+    }
+
+    private static Request request(String target, String headers, String body) throws Exception {
         byte[] bytes = ("POST " + target + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n"
                         + body)
                 .getBytes(UTF_8);
-        var reader = new RequestReader(1 << 20, new BufferBudget(0), new Gunzip());
-        reader.feed(bytes, bytes.length);
-        router.handle(reader.peek(), client);
-        return client;
+        var reader = new RequestReader(1 << 20, new Gunzip());
+        reader.feed(bytes, 0, bytes.length);
+        return reader.peek().copy();
     }
 
     private static Settings settings(String... keys) {
@@ -278,7 +297,7 @@ class RouterTest {
         return new Settings(Map.of("x", exchange), "http://notices.example", Map.of("1", new byte[] {1}), "1");
     }
 
-    private static final class Client implements Responder {
+    private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
         long backlogNanos;
         boolean overloaded;
@@ -313,26 +332,21 @@ class RouterTest {
         }
 
         @Override
-        public void sendBefore(long deadline, ByteBuffer json, Outcome outcome) {
+        public void sendBefore(long deadline, byte[] json, int length, int tag) {
             deadlineNanos = deadline;
             status = takesBids ? 200 : 204;
-            body = UTF_8.decode(json).toString();
-            outcome.accept(takesBids);
+            body = new String(json, 0, length, UTF_8);
+            router.settle(tag, takesBids);
         }
 
         @Override
-        public Consumer<Answer> defer() {
-            return this::send;
+        public int defer() {
+            return 0;
         }
 
         @Override
         public boolean postponeIfBehind() {
             return false;
-        }
-
-        @Override
-        public boolean postponeUntilItsTurn(boolean mustWait) {
-            return mustWait;
         }
     }
 }

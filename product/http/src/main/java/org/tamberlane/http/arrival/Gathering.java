@@ -1,8 +1,7 @@
 package org.tamberlane.http.arrival;
 
-import io.netty.channel.SelectStrategy;
-import io.netty.util.IntSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -13,7 +12,7 @@ import java.util.function.LongSupplier;
  * <p>A loop that is behind never naps. Nor does one whose naps gather too few requests to save anything, or whose
  * clients seem to be waiting for answers before they can send more.
  */
-public final class Gathering implements SelectStrategy {
+public final class Gathering {
     static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -27,7 +26,7 @@ public final class Gathering implements SelectStrategy {
     private static final double LATEST_TURN_WEIGHT = 0.125;
 
     private final PollClock polls;
-    private final java.util.function.IntSupplier connections;
+    private final IntSupplier connections;
     private final LongSupplier nanoClock;
     private final LongConsumer nap;
 
@@ -43,8 +42,7 @@ public final class Gathering implements SelectStrategy {
     private int repeats;
     private int credit;
 
-    public Gathering(
-            PollClock polls, java.util.function.IntSupplier connections, LongSupplier nanoClock, LongConsumer nap) {
+    public Gathering(PollClock polls, IntSupplier connections, LongSupplier nanoClock, LongConsumer nap) {
         this.polls = polls;
         this.connections = connections;
         this.nanoClock = nanoClock;
@@ -52,8 +50,9 @@ public final class Gathering implements SelectStrategy {
         turnStartNanos = retryNanos = nanoClock.getAsLong();
     }
 
-    @Override
-    public int calculateStrategy(IntSupplier pollNow, boolean hasTasks) throws Exception {
+    /** Ends a turn that found this many sockets ready. */
+    public void rest(int ready) {
+        readySockets = Math.max(0, ready);
         long nowNanos = nanoClock.getAsLong();
         if (gatheredNanos > 0) {
             judgeNap(Math.max(readySockets, polls.requestsThisTurn()), nowNanos);
@@ -66,9 +65,6 @@ public final class Gathering implements SelectStrategy {
         }
         gatheredNanos = naps ? nowNanos - turnStartNanos : 0;
         turnStartNanos = nowNanos;
-        int ready = polls.calculateStrategy(pollNow, hasTasks);
-        readySockets = Math.max(0, ready);
-        return ready;
     }
 
     private void judgeNap(int requests, long nowNanos) {

@@ -1,9 +1,6 @@
 package org.tamberlane.http.arrival;
 
-import io.netty.channel.SelectStrategy;
-import io.netty.util.IntSupplier;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
  * Knows the last moment at which one event loop's sockets were empty: whatever it reads now arrived later.
@@ -11,34 +8,29 @@ import java.util.function.LongSupplier;
  * <p>Each turn of the loop starts with a poll that does not block. The clock is read before the poll, so a freeze at any
  * point makes the answer older, never newer. The loop must be woken regularly, or the answer ages while it sleeps.
  */
-public final class PollClock implements SelectStrategy {
+public final class PollClock {
     private static final int QUEUE_REQUESTS = 64;
     private static final long LONG_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final LongSupplier nanoClock;
     private long lastPollNanos;
     private long emptyAtNanos;
     private long behindNanos;
     private int requestsThisTurn;
     private int requestsLastTurn;
 
-    public PollClock(LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
-        emptyAtNanos = lastPollNanos = nanoClock.getAsLong();
+    public PollClock(long nowNanos) {
+        emptyAtNanos = lastPollNanos = nowNanos;
     }
 
-    @Override
-    public int calculateStrategy(IntSupplier pollNow, boolean hasTasks) throws Exception {
-        long nowNanos = nanoClock.getAsLong();
-        int ready = pollNow.get();
+    /** Starts a turn, whose poll began after {@code nowNanos} and found this many files ready. */
+    public void polled(long nowNanos, int ready) {
         judgeTurn(nowNanos - lastPollNanos);
         // What the previous poll found has been read by now.
         emptyAtNanos = ready == 0 ? nowNanos : lastPollNanos;
         lastPollNanos = nowNanos;
         requestsLastTurn = requestsThisTurn;
         requestsThisTurn = 0;
-        return ready > 0 || hasTasks ? ready : SELECT;
     }
 
     public long emptyAtNanos() {

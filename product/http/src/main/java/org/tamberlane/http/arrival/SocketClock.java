@@ -1,36 +1,36 @@
 package org.tamberlane.http.arrival;
 
 /**
- * The earliest moment at which the bytes being read from one socket can have arrived. That is its loop's {@link
+ * The earliest moment at which the bytes being read from one socket can have arrived. That is its thread's {@link
  * PollClock}, except while the polls say nothing about this socket: it is new, was not being read, or was left with
  * bytes in it.
  */
 public final class SocketClock {
-    private final PollClock polls;
+    private static final long NEVER_NANOS = Long.MAX_VALUE / 2;
+
     private long emptyAtNanos;
     private long watchedSinceNanos;
 
-    public SocketClock(PollClock polls, long emptyAtNanos, long nowNanos) {
-        this.polls = polls;
+    /** For a socket that is not watched yet. */
+    public SocketClock(long emptyAtNanos) {
         this.emptyAtNanos = emptyAtNanos;
-        watchedSinceNanos = nowNanos;
+        watchedSinceNanos = emptyAtNanos + NEVER_NANOS;
     }
 
-    public long earliestArrivalNanos() {
+    public long earliestArrivalNanos(PollClock polls) {
         if (polls.emptyAtNanos() - watchedSinceNanos > 0) {
             emptyAtNanos = polls.emptyAtNanos();
         }
         return emptyAtNanos;
     }
 
-    /** Says whether the polls include this socket from now on. */
-    public void setWatched(boolean watched, long nowNanos) {
-        distrustPollsUntil(nowNanos + (watched ? 0 : Long.MAX_VALUE / 2));
+    public void setEmptyAt(long nanos) {
+        emptyAtNanos = nanos;
     }
 
-    /** Says that old bytes may remain in the socket: only a poll that starts after {@code nanos} can rule that out. */
-    public void distrustPollsUntil(long nanos) {
-        earliestArrivalNanos();
-        watchedSinceNanos = nanos;
+    /** Says whether the polls include this socket from now on. Old bytes may be in it until one has started after this. */
+    public void setWatched(PollClock polls, boolean watched, long nowNanos) {
+        earliestArrivalNanos(polls);
+        watchedSinceNanos = nowNanos + (watched ? 0 : NEVER_NANOS);
     }
 }

@@ -3,11 +3,12 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fulcrumgenomics.jlibdeflate.LibdeflateCompressor;
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 
 /** Encodes 200 responses for one thread. */
 public final class JsonResponseEncoder implements AutoCloseable {
+    /** The most by which a response is longer than its JSON. */
+    public static final int MOST_HEAD_BYTES = 256;
+
     /** Compression would save a smaller body one packet at most, and cost more than sending that packet. */
     private static final int LEAST_GZIPPED_BYTES = 2048;
 
@@ -22,36 +23,53 @@ public final class JsonResponseEncoder implements AutoCloseable {
     private byte[] compressed = {};
 
     /**
-     * Appends the response to {@code out}.
+     * Writes the response for the first {@code length} bytes of {@code json} at {@code at}, and returns its end.
      *
-     * @param json backed by an array
      * @param last announces that the connection closes after it
      * @param deadlineMillis for the load balancer to check on its own clock, or {@link Request#NOT_STAMPED}
      */
-    public void encode(ByteBuffer json, boolean acceptsGzip, boolean last, long deadlineMillis, ByteBuf out) {
-        boolean gzip = acceptsGzip && json.remaining() >= LEAST_GZIPPED_BYTES;
-        ByteBuffer body = gzip ? compress(json) : json;
-        out.writeBytes(HEAD).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
+    public int encode(
+            byte[] json, int length, boolean acceptsGzip, boolean last, long deadlineMillis, byte[] out, int at) {
+        int gzippedLength = acceptsGzip && length >= LEAST_GZIPPED_BYTES ? compress(json, length) : length;
+        boolean gzip = gzippedLength < length;
+        int bodyLength = Math.min(gzippedLength, length);
+        at = put(bodyLength, out, put(HEAD, out, at));
         if (gzip) {
-            out.writeBytes(GZIP);
+            at = put(GZIP, out, at);
         }
         if (deadlineMillis != Request.NOT_STAMPED) {
-            out.writeBytes(DEADLINE).writeCharSequence(Long.toString(deadlineMillis), US_ASCII);
+            at = put(Math.max(0, deadlineMillis), out, put(DEADLINE, out, at));
         }
         if (last) {
-            out.writeBytes(CLOSE);
+            at = put(CLOSE, out, at);
         }
-        out.writeBytes(HEAD_END).writeBytes(body.array(), body.arrayOffset() + body.position(), body.remaining());
+        at = put(HEAD_END, out, at);
+        System.arraycopy(gzip ? compressed : json, 0, out, at, bodyLength);
+        return at + bodyLength;
     }
 
-    private ByteBuffer compress(ByteBuffer json) {
-        int bound = compressor.gzipCompressBound(json.remaining());
+    private int compress(byte[] json, int length) {
+        int bound = compressor.gzipCompressBound(length);
         if (compressed.length < bound) {
             compressed = new byte[2 * bound];
         }
-        int length = compressor.gzipCompress(
-                json.array(), json.arrayOffset() + json.position(), json.remaining(), compressed, 0, bound);
-        return ByteBuffer.wrap(compressed, 0, length);
+        return compressor.gzipCompress(json, 0, length, compressed, 0, bound);
+    }
+
+    private static int put(byte[] text, byte[] out, int at) {
+        System.arraycopy(text, 0, out, at, text.length);
+        return at + text.length;
+    }
+
+    private static int put(long number, byte[] out, int at) {
+        int end = at + 1;
+        for (long rest = number; rest >= 10; rest /= 10) {
+            end++;
+        }
+        for (int i = end - 1; i >= at; i--, number /= 10) {
+            out[i] = (byte) ('0' + number % 10);
+        }
+        return end;
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, viewed where it was read. It is valid only until its reader moves on. */
@@ -34,6 +35,31 @@ public final class Request {
         this.start = start;
         this.bodyStart = bodyStart;
         this.bodyEnd = bodyEnd;
+    }
+
+    /** The same request, in memory of its own. */
+    public Request copy() {
+        var copy = new Request(head.copy(), maxBodyBytes, gunzip);
+        byte[] own = Arrays.copyOfRange(bytes, start, bodyEnd + RequestReader.PADDING_BYTES);
+        copy.locate(own, 0, bodyStart - start, bodyEnd - start);
+        return copy;
+    }
+
+    public int length() {
+        return bodyEnd - start;
+    }
+
+    /** The array in which {@link #targetFrom} and {@link #targetTo} count. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int targetFrom() {
+        return start + head.targetStart;
+    }
+
+    public int targetTo() {
+        return start + head.targetEnd;
     }
 
     public Method method() {

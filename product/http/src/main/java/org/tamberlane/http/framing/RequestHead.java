@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 final class RequestHead {
     static final long NO_LENGTH = -1;
 
-    private static final long LARGEST_NUMBER = 1L << 50;
+    static final long LARGEST_NUMBER = 1L << 50;
     private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*");
 
     Request.Method method = Request.Method.OTHER;
@@ -26,6 +26,19 @@ final class RequestHead {
     boolean acceptsGzip;
     long receivedMillis;
     private boolean http10;
+
+    /** What a handler can still ask of a request that has been read. */
+    RequestHead copy() {
+        var copy = new RequestHead();
+        copy.method = method;
+        copy.targetStart = targetStart;
+        copy.targetEnd = targetEnd;
+        copy.gzipped = gzipped;
+        copy.unknownEncoding = unknownEncoding;
+        copy.acceptsGzip = acceptsGzip;
+        copy.receivedMillis = receivedMillis;
+        return copy;
+    }
 
     void readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
         int methodEnd = Ascii.tokenEnd(bytes, start, end);

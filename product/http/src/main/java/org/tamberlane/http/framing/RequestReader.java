@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After {@link #feed}, call {@link #peek} and {@link #advance} for each request, then {@link #keepRest}. Requests
  * are read in the array that was fed, and only leftover bytes are copied, so a connection between requests holds no
- * buffer. After a refusal the stream can't be followed any further.
+ * buffer. A request that is refused for the size of its body is skipped. After any other refusal the stream can't be
+ * followed, and all further bytes are ignored.
  */
 public final class RequestReader {
     public static final int MAX_HEAD_BYTES = 16 * 1024;
+
+    /** Readable bytes after every request, for readers that take many at a time. Arrays that are fed must have them too. */
+    public static final int PADDING_BYTES = 64;
 
     private static final byte[] NONE = {};
 
@@ -27,7 +31,6 @@ public final class RequestReader {
     }
 
     private final int maxBodyBytes;
-    private final BufferBudget budget;
     private final RequestHead head = new RequestHead();
     private final Request request;
 
@@ -43,39 +46,58 @@ public final class RequestReader {
     private int cursor;
     private int bodyStart;
     private int bodyEnd;
-    private int missingBytes;
+    private long missingBytes;
     private int trailerBytes;
+    private boolean skipping;
+    private boolean lost;
 
-    public RequestReader(int maxBodyBytes, BufferBudget budget, Gunzip gunzip) {
+    public RequestReader(int maxBodyBytes, Gunzip gunzip) {
         this.maxBodyBytes = maxBodyBytes;
-        this.budget = budget;
         request = new Request(head, maxBodyBytes, gunzip);
     }
 
-    /** Adds the first {@code length} bytes of {@code input}, which may be overwritten until {@link #keepRest}. */
-    public void feed(byte[] input, int length) throws RefusedException {
-        if (isEmpty()) {
+    /** Adds a range of {@code input}, which may be overwritten until {@link #keepRest}. */
+    public void feed(byte[] input, int from, int to) {
+        if (start == end) {
             bytes = input;
-            start = 0;
-            end = length;
+            start = from;
+            end = to;
             return;
         }
-        if (end + length > bytes.length) {
+        int length = to - from;
+        if (end + length + PADDING_BYTES > bytes.length) {
             moveToOwnBuffer(end - start + Math.max(length, (end - start) / 2));
         }
-        System.arraycopy(input, 0, bytes, end, length);
+        System.arraycopy(input, from, bytes, end, length);
         end += length;
     }
 
     /** The oldest request that has not been passed, or null if it is unfinished. */
     public @Nullable Request peek() throws RefusedException {
-        while (expecting != Expecting.NOTHING) {
-            boolean inContent = expecting == Expecting.BODY || expecting == Expecting.CHUNK;
-            if (!(inContent ? readContent() : readLine())) {
-                return null;
+        try {
+            while (expecting != Expecting.NOTHING) {
+                boolean inContent = expecting == Expecting.BODY || expecting == Expecting.CHUNK;
+                if (lost || !(inContent ? readContent() : readLine())) {
+                    return null;
+                }
+                if (skipping && expecting == Expecting.NOTHING) {
+                    advance();
+                }
             }
+        } catch (RefusedException e) {
+            lost = e.refusal() != Refusal.BODY_TOO_LARGE;
+            throw e;
         }
         request.locate(bytes, start, start + bodyStart, start + bodyEnd);
+        return request;
+    }
+
+    /** The unfinished request without its body, if its head is whole. */
+    public @Nullable Request peekHead() {
+        if (lost || skipping || expecting.compareTo(Expecting.BODY) < 0) {
+            return null;
+        }
+        request.locate(bytes, start, start + bodyStart, start + bodyStart);
         return request;
     }
 
@@ -88,6 +110,7 @@ public final class RequestReader {
     public void advance() {
         start += cursor;
         cursor = trailerBytes = 0;
+        skipping = false;
         expecting = Expecting.REQUEST_LINE;
     }
 
@@ -102,9 +125,15 @@ public final class RequestReader {
 
     /** Copies what has not been passed, so that the array that was fed can be used again. */
     @SuppressWarnings("ReferenceEquality")
-    public void keepRest() throws RefusedException {
-        if (isEmpty()) {
-            discard();
+    public void keepRest() {
+        if (lost) {
+            start = end;
+        } else if (skipping) {
+            start += cursor;
+            cursor = bodyStart = bodyEnd = 0;
+        }
+        if (start == end) {
+            kept = NONE;
             return;
         }
         if (expecting.compareTo(Expecting.BODY) > 0 && cursor > bodyEnd && expecting != Expecting.NOTHING) {
@@ -117,30 +146,25 @@ public final class RequestReader {
         }
     }
 
-    /** Drops all bytes and gives their memory back. */
-    public void discard() {
-        budget.release(kept);
-        bytes = kept = NONE;
-        start = end = cursor = trailerBytes = 0;
-        expecting = Expecting.REQUEST_LINE;
-        request.locate(NONE, 0, 0, 0);
-    }
-
+    /** Whether it is between requests, and so could serve another connection. */
     public boolean isEmpty() {
-        return start == end;
+        return start == end && !skipping && !lost;
     }
 
-    private void moveToOwnBuffer(int capacity) throws RefusedException {
-        byte[] own = budget.allocate(capacity);
+    public int heldBytes() {
+        return kept.length;
+    }
+
+    private void moveToOwnBuffer(int capacity) {
+        byte[] own = new byte[capacity + PADDING_BYTES];
         System.arraycopy(bytes, start, own, 0, end - start);
-        budget.release(kept);
         bytes = kept = own;
         end -= start;
         start = 0;
     }
 
     private boolean readContent() {
-        int taken = Math.min(missingBytes, end - start - cursor);
+        int taken = (int) Math.min(missingBytes, end - start - cursor);
         if (cursor != bodyEnd) {
             System.arraycopy(bytes, start + cursor, bytes, start + bodyEnd, taken);
         }
@@ -194,22 +218,20 @@ public final class RequestReader {
         if (head.chunked) {
             return Expecting.CHUNK_SIZE;
         }
-        expectContent(Math.max(0, head.contentLength));
-        return Expecting.BODY;
+        return expectContent(Math.max(0, head.contentLength), Expecting.BODY);
     }
 
     private Expecting readChunkSize(int from, int to) throws RefusedException {
         long size = 0;
         int i = from;
         for (; i < to && HexFormat.isHexDigit(bytes[i]); i++) {
-            size = Math.min(size * 16 + HexFormat.fromHexDigit(bytes[i]), Integer.MAX_VALUE);
+            size = Math.min(size * 16 + HexFormat.fromHexDigit(bytes[i]), RequestHead.LARGEST_NUMBER);
         }
         int rest = Ascii.skipBlanks(bytes, i, to);
         if (i == from || (rest < to && bytes[rest] != ';')) {
             throw new RefusedException(Refusal.MALFORMED);
         }
-        expectContent(size);
-        return size == 0 ? Expecting.TRAILER : Expecting.CHUNK;
+        return expectContent(size, size == 0 ? Expecting.TRAILER : Expecting.CHUNK);
     }
 
     private static Expecting readChunkEnd(int from, int to) throws RefusedException {
@@ -228,10 +250,13 @@ public final class RequestReader {
         return Expecting.TRAILER;
     }
 
-    private void expectContent(long length) throws RefusedException {
-        if (bodyEnd - bodyStart + length > maxBodyBytes) {
+    private Expecting expectContent(long length, Expecting next) throws RefusedException {
+        missingBytes = length;
+        if (!skipping && bodyEnd - bodyStart + length > maxBodyBytes) {
+            skipping = true;
+            expecting = next;
             throw new RefusedException(Refusal.BODY_TOO_LARGE);
         }
-        missingBytes = (int) length;
+        return next;
     }
 }

@@ -1,53 +1,271 @@
 package org.tamberlane.http.socket;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.arrival.SocketClock;
+import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.linux.Poller;
+import org.tamberlane.http.tls.Records;
 
-/** An accepted socket that dates the bytes coming in, and holds those going out to a deadline. One thread uses it. */
-public interface ClientSocket {
-    /** A read this large may have left bytes behind: in the socket, or with a sender whose window had closed. */
-    int BACKED_UP_BYTES = 48 * 1024;
+/**
+ * An accepted socket, plain or with TLS, that dates the bytes coming in and holds those going out to a deadline. One
+ * thread uses it at a time.
+ *
+ * <p>Its two directions end apart. Whatever happens to the output, all that the kernel has received can still be read.
+ */
+public final class ClientSocket {
+    public static final int MOST_READ_BYTES = 64 * 1024;
+    /** The most plaintext that one {@link #receive} brings. */
+    public static final int MOST_RECEIVED_BYTES = MOST_READ_BYTES + Records.RECORD_BYTES;
 
-    /** Hears of one socket. If it throws, the socket is closed. */
-    interface Listener {
-        /** The buffer is valid only during the call. */
-        void received(ByteBuf bytes, long earliestArrivalNanos);
+    /** A read this large may have left bytes with a sender whose window had closed. */
+    private static final int BACKED_UP_BYTES = 48 * 1024;
 
-        /** Follows a series of reads, and any change in {@link #isWritable}. */
-        void settle();
+    private static final int MOST_RESENT_BYTES = 256 * 1024;
+    private static final byte[] NONE = {};
 
-        void inputClosed();
+    public final int fd;
+    private final OpenSockets all;
+    private final @Nullable Records tls;
+    private final SocketClock clock;
+    private SocketThread thread;
+    private int watched;
+    private boolean reading;
+    private long arrivalNanos;
+    private boolean readFull;
+    private boolean inputEnded;
+    private boolean outputEnded;
 
-        void closed();
+    private @Nullable ByteBuf unsent;
+    /** How many of the first unsent bytes are the rest of a response with a deadline. */
+    private int timedBytes;
+
+    private long timedDeadlineNanos;
+
+    ClientSocket(int fd, OpenSockets all, @Nullable Records tls, SocketThread thread, long emptyAtNanos) {
+        this.fd = fd;
+        this.all = all;
+        this.tls = tls;
+        this.thread = thread;
+        clock = new SocketClock(emptyAtNanos);
     }
 
-    void open(Listener listener);
+    /** Call it on that thread, after the one before has called {@link #unwatch}. */
+    public void moveTo(SocketThread next) {
+        thread = next;
+    }
 
-    boolean isOpen();
+    /** Has the polls report new input if {@code read}, and room for any unsent bytes. */
+    public void watch(boolean read) {
+        watch(read && !inputEnded, unsent != null);
+    }
 
-    /** False while the client is far behind in reading what was written. */
-    boolean isWritable();
+    public void unwatch() {
+        watch(false, false);
+    }
 
-    void setReading(boolean reading);
+    private void watch(boolean read, boolean write) {
+        int wanted = (read ? Poller.READ : 0) | (write ? Poller.WRITE : 0);
+        thread.poller.watch(fd, watched, wanted);
+        watched = wanted;
+        if (read != reading) {
+            reading = read;
+            clock.setWatched(thread.clock, read, System.nanoTime());
+        }
+    }
 
-    /** Sends the readable bytes of a direct buffer, which stays the caller's. What the socket can't take follows later. */
-    void send(ByteBuf bytes);
+    /** Reads up to {@code mostBytes}, appends their plaintext at {@code at}, and returns its end. */
+    public int receive(byte[] input, int at, int mostBytes) {
+        if (inputEnded) {
+            return at;
+        }
+        ByteBuffer wire = thread.wire(mostBytes);
+        int length = Libc.receive(fd, thread.wireAddress(), mostBytes);
+        readFull = length == mostBytes;
+        if (length <= 0) {
+            inputEnded = length != -Libc.EAGAIN && length != -Libc.EINTR;
+            return at;
+        }
+        long earliestNanos = clock.earliestArrivalNanos(thread.clock);
+        if (length >= Math.min(mostBytes, BACKED_UP_BYTES) && reading) {
+            clock.setWatched(thread.clock, true, System.nanoTime());
+        }
+        if (tls == null) {
+            arrivalNanos = earliestNanos;
+            wire.get(0, input, at, length);
+            return at + length;
+        }
+        if (!tls.isInRecord()) {
+            arrivalNanos = earliestNanos;
+        }
+        int end = tls.decrypt(wire.limit(length), input, at);
+        inputEnded = tls.hasEnded();
+        if (tls.hasReply()) {
+            send(NONE, 0, 0);
+        }
+        return end;
+    }
 
-    /** False if the deadline has passed, or earlier bytes are still waiting. */
-    boolean canSendBefore(long deadlineNanos);
+    /** Whether the last {@link #receive} got all that it asked for. */
+    public boolean wasReadFull() {
+        return readFull;
+    }
+
+    /** The earliest that the bytes of the last {@link #receive} can have arrived. */
+    public long arrivalNanos() {
+        return arrivalNanos;
+    }
+
+    /** Says that nothing has arrived yet that needs a date, as before a handshake is answered. */
+    public void dateFrom(long nanos) {
+        clock.setEmptyAt(nanos);
+    }
+
+    /** What the socket can't take at once follows later. */
+    public void send(byte[] bytes, int from, int to) {
+        ByteBuffer wire = encode(bytes, from, to);
+        if (wire != null) {
+            write(wire);
+        }
+    }
 
     /**
-     * Sends the readable bytes of a direct buffer, which stays the caller's. What the socket can't take at
-     * once follows until the deadline, and then the socket is closed: a response that is cut short is no bid.
+     * What the socket can't take at once follows until the deadline, and then the socket is cut: a response that is cut
+     * short is no bid.
      *
      * @return false if none were sent, or ever will be: the deadline has passed, or earlier bytes are still waiting
      */
-    boolean sendBefore(long deadlineNanos, ByteBuf response);
+    public boolean sendBefore(long deadlineNanos, byte[] bytes, int from, int to) {
+        ByteBuffer wire = unsent == null && System.nanoTime() - deadlineNanos < 0 ? encode(bytes, from, to) : null;
+        if (wire == null) {
+            return false;
+        }
+        int sentBytes = thread.guard == null ? sendNow(wire) : thread.guard.sendBefore(deadlineNanos, fd, wire);
+        if (sentBytes == 0 && tls != null) {
+            cut(); // TLS can't skip a record, so nothing more can be said on this connection.
+        } else if (sentBytes > 0 && sentBytes < wire.limit()) {
+            timedBytes = wire.limit() - sentBytes;
+            timedDeadlineNanos = deadlineNanos;
+            keep(wire.position(sentBytes));
+        }
+        return sentBytes > 0;
+    }
 
-    /** Ends the output after what was written so far. */
-    void finishOutput();
+    /** Null if the output has ended. */
+    private @Nullable ByteBuffer encode(byte[] bytes, int from, int to) {
+        if (outputEnded) {
+            return null;
+        }
+        if (tls == null) {
+            return thread.wire(to - from).put(bytes, from, to - from).flip();
+        }
+        ByteBuffer wire = thread.wire(tls.mostEncryptedBytes(to - from));
+        outputEnded = !tls.encrypt(bytes, from, to, wire);
+        return outputEnded ? null : wire.flip();
+    }
 
-    /** Closes after what was written so far. */
-    void finish();
+    private void write(ByteBuffer wire) {
+        keep(wire.position(unsent == null ? sendNow(wire) : 0));
+    }
 
-    void close();
+    /** Returns how many bytes the socket took. */
+    private int sendNow(ByteBuffer wire) {
+        int result = Libc.send(fd, thread.wireAddress(), wire.limit());
+        if (result < 0 && result != -Libc.EAGAIN && result != -Libc.EINTR) {
+            dropOutput();
+        }
+        return Math.max(result, 0);
+    }
+
+    private void keep(ByteBuffer rest) {
+        if (rest.hasRemaining() && !outputEnded) {
+            unsent = (unsent == null ? Unpooled.buffer() : unsent).writeBytes(rest);
+        }
+    }
+
+    /** Sends what the socket could not take before, unless that is now too late. */
+    public void sendUnsent() {
+        if (timedBytes > 0 && System.nanoTime() - timedDeadlineNanos >= 0) {
+            cut();
+        }
+        ByteBuf waiting = unsent;
+        if (waiting != null) {
+            int length = Math.min(waiting.readableBytes(), MOST_RESENT_BYTES);
+            ByteBuffer wire = thread.wire(length).limit(length);
+            waiting.getBytes(waiting.readerIndex(), wire);
+            int sentBytes = sendNow(wire);
+            timedBytes = Math.max(0, timedBytes - sentBytes);
+            if (!waiting.skipBytes(sentBytes).discardSomeReadBytes().isReadable()) {
+                unsent = null;
+            }
+        }
+    }
+
+    public int unsentBytes() {
+        return unsent == null ? 0 : unsent.readableBytes();
+    }
+
+    /** The memory that it holds for its client. */
+    public int heldBytes() {
+        return unsentBytes() + (tls == null ? 0 : tls.heldBytes());
+    }
+
+    public boolean hasInputEnded() {
+        return inputEnded;
+    }
+
+    public boolean hasOutputEnded() {
+        return outputEnded;
+    }
+
+    public boolean isInHandshake() {
+        return tls != null && !tls.isEstablished();
+    }
+
+    /** Tells the client that no more will be sent. Nothing may be unsent. */
+    public void endOutput() {
+        if (tls != null && !outputEnded) {
+            ByteBuffer wire = thread.wire(tls.mostEncryptedBytes(0));
+            tls.closeNotify(wire);
+            sendNow(wire.flip());
+        }
+        Libc.shutdown(fd, Libc.SHUT_WR);
+        dropOutput();
+    }
+
+    /**
+     * Ends the output at once, and the input after what has arrived. Linux answers any later bytes with a reset, so none is
+     * acknowledged and then left unread.
+     */
+    public void cut() {
+        if (unsent == null && !outputEnded) {
+            endOutput();
+        }
+        Libc.shutdown(fd, Libc.SHUT_RDWR);
+        dropOutput();
+    }
+
+    private void dropOutput() {
+        outputEnded = true;
+        unsent = null;
+        timedBytes = 0;
+    }
+
+    /** Keeps it from being dropped to make room for others. */
+    public void markKeyed() {
+        all.markKeyed(this);
+    }
+
+    /** Call it once, when the input has ended. */
+    public void close() {
+        if (tls != null) {
+            cut();
+            tls.release();
+        }
+        dropOutput();
+        unwatch();
+        all.close(this);
+    }
 }

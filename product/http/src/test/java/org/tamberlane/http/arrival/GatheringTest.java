@@ -11,7 +11,8 @@ class GatheringTest {
     private static final int CONNECTIONS = 100;
 
     private long now;
-    private final PollClock polls = new PollClock(() -> now);
+    private int lastReady;
+    private final PollClock polls = new PollClock(0);
     private final Gathering gathering = new Gathering(polls, () -> CONNECTIONS, () -> now, nanos -> now += nanos);
 
     @Test
@@ -81,7 +82,9 @@ class GatheringTest {
     private long napAfter(long workNanos, int ready) throws Exception {
         now += workNanos;
         long before = now;
-        gathering.calculateStrategy(() -> ready, false);
+        gathering.rest(lastReady);
+        polls.polled(now, ready);
+        lastReady = ready;
         return now - before;
     }
 }

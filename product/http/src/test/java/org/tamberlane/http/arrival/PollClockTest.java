@@ -8,7 +8,7 @@ class PollClockTest {
     private static final long MILLIS = 1_000_000;
 
     private long now;
-    private final PollClock polls = new PollClock(() -> now);
+    private final PollClock polls = new PollClock(0);
 
     @Test
     void longTurnsAreOverloadOnlyAfterHalfASecond() throws Exception {
@@ -35,7 +35,7 @@ class PollClockTest {
                 polls.countRequest();
             }
             now += turnMillis * MILLIS;
-            polls.calculateStrategy(() -> requests, false);
+            polls.polled(now, requests);
         }
         return polls.isOverloaded();
     }

@@ -31,13 +31,13 @@ final class FramingOracle {
     private FramingOracle() {}
 
     static Reading ours(byte[] stream, IntSupplier pieceBytes) {
-        var reader = new RequestReader(MAX_BODY_BYTES, new BufferBudget(1 << 20), new Gunzip());
+        var reader = new RequestReader(MAX_BODY_BYTES, new Gunzip());
         List<Seen> seen = new ArrayList<>();
         try {
             for (int at = 0; at < stream.length; ) {
                 byte[] piece = Arrays.copyOfRange(stream, at, Math.min(stream.length, at + pieceBytes.getAsInt()));
                 at += piece.length;
-                reader.feed(piece, piece.length);
+                reader.feed(piece, 0, piece.length);
                 for (Request request; (request = reader.peek()) != null; reader.advance()) {
                     seen.add(new Seen(request.target(), request.header("x-key"), plainBody(request)));
                 }

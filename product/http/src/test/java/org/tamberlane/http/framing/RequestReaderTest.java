@@ -2,12 +2,14 @@ package org.tamberlane.http.framing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.http.framing.FramingOracle.Reading;
 
 class RequestReaderTest {
@@ -73,23 +75,34 @@ class RequestReaderTest {
                 .isEqualTo("a".repeat(3000));
     }
 
-    @Test
-    void unfinishedRequestsShareOneBudget() throws RefusedException {
-        var budget = new BufferBudget(1500);
-        byte[] half = bytes("POST / HTTP/1.1\r\nContent-Length: 2000\r\n\r\n" + "a".repeat(1000));
-        RequestReader first = holding(half, budget);
-
-        assertThatThrownBy(() -> holding(half, budget)).hasMessage("OUT_OF_BUFFERS");
-        first.discard();
-        assertThat(holding(half, budget).isEmpty()).isFalse();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 1000, 100_000})
+    void skipsABodyThatIsTooLargeWithoutKeepingIt(int pieceBytes) {
+        String large = "GET /inside HTTP/1.1\r\n\r\n".repeat(400);
+        var chunked = new StringBuilder("POST /b HTTP/1.1\r\n");
+        appendChunked(chunked, large, new Random(pieceBytes));
+        byte[] stream = bytes("POST /a HTTP/1.1\r\nContent-Length: " + large.length() + "\r\n\r\n" + large
+                + "GET /1 HTTP/1.1\r\n\r\n" + chunked + "GET /2 HTTP/1.1\r\n\r\n");
+        var reader = new RequestReader(4096, new Gunzip());
+        List<String> seen = new ArrayList<>();
+        for (int at = 0; at < stream.length; at += pieceBytes) {
+            reader.feed(stream, at, Math.min(stream.length, at + pieceBytes));
+            readAll(reader, seen);
+            reader.keepRest();
+            assertThat(reader.heldBytes()).isLessThan(large.length());
+        }
+        assertThat(seen).containsExactly("BODY_TOO_LARGE", "/1", "BODY_TOO_LARGE", "/2");
     }
 
-    private static RequestReader holding(byte[] part, BufferBudget budget) throws RefusedException {
-        var reader = new RequestReader(4096, budget, new Gunzip());
-        reader.feed(part, part.length);
-        assertThat(reader.peek()).isNull();
-        reader.keepRest();
-        return reader;
+    private static void readAll(RequestReader reader, List<String> seen) {
+        try {
+            for (Request request; (request = reader.peek()) != null; reader.advance()) {
+                seen.add(request.target());
+            }
+        } catch (RefusedException e) {
+            seen.add(e.getMessage());
+            readAll(reader, seen);
+        }
     }
 
     private static byte[] stream(Random random, int requests) {

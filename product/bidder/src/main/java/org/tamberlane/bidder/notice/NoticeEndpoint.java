@@ -1,0 +1,89 @@
+package org.tamberlane.bidder.notice;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.tamberlane.bidder.metrics.ExchangeMeters;
+import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.NoticeUrls.Reading;
+import org.tamberlane.bidder.route.Target;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeCommitter;
+import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.http.Answers;
+import org.tamberlane.http.Responder;
+import org.tamberlane.http.framing.Answer;
+
+/** Takes one thread's win and loss notices, and answers each once the ledger has. */
+public final class NoticeEndpoint {
+    private static final Answer NOT_OURS = Answer.error(403, "not a token of ours");
+    private static final Answer GONE = Answer.error(410, "the bid is past the horizon");
+    private static final Answer SPOOLED = Answer.error(503, "not yet saved; try again");
+    private static final Answer UNSAVED = Answer.error(503, "not saved; try again");
+
+    private final List<NoticeCommitter> committersByShard;
+    private final Answers answers;
+    private final Predicate<Bid> isPastWindow;
+    private final Meters meters;
+    private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
+
+    public NoticeEndpoint(
+            List<NoticeCommitter> committersByShard, Answers answers, Predicate<Bid> isPastWindow, Meters meters) {
+        // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
+        this.committersByShard = new ArrayList<>(committersByShard);
+        this.answers = answers;
+        this.isPastWindow = isPastWindow;
+        this.meters = meters;
+    }
+
+    /** Returns whether the token is ours. */
+    public boolean handle(Target target, NoticeUrls urls, Responder responder) {
+        Reading reading = urls.read(target, System.currentTimeMillis());
+        if (reading instanceof Reading.Settle(var notice) && notice.bid().shard() < committersByShard.size()) {
+            if (notice.kind() != Notice.Kind.FINAL_LOSS) {
+                metersByExchange
+                        .computeIfAbsent(notice.bid().exchange(), meters::forExchange)
+                        .countWin(isPastWindow.test(notice.bid()), notice.kind() == Notice.Kind.UNPRICED_WIN);
+            }
+            int ticket = responder.defer();
+            committersByShard
+                    .get(notice.bid().shard())
+                    .submit(notice, outcome -> answers.give(ticket, count(target, outcome)));
+        } else if (reading instanceof Reading.Settle || reading == Reading.Nothing.TOO_NEW) {
+            // This bidder has too few shards in its fleet file, or is too old, and stops as soon as the ledger says so.
+            responder.send(count(target, NoticeOutcome.UNSAVED));
+        } else {
+            boolean ours = reading == Reading.Nothing.NOT_BILLABLE;
+            responder.send(count(target, ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS));
+        }
+        return reading != Reading.Nothing.NOT_OURS;
+    }
+
+    public boolean isOurs(Target target, NoticeUrls urls) {
+        return urls.read(target, 0) != Reading.Nothing.NOT_OURS;
+    }
+
+    /** False while further notices should wait in their sockets. */
+    public boolean hasRoom() {
+        for (int shard = 0; shard < committersByShard.size(); shard++) {
+            if (committersByShard.get(shard).isFull()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Answer count(Target target, NoticeOutcome outcome) {
+        meters.countNotice(target.kind(), outcome);
+        return switch (outcome) {
+            case SAVED, NOT_BILLABLE -> Answer.NO_CONTENT;
+            case NOT_OURS -> NOT_OURS;
+            case GONE -> GONE;
+            case SPOOLED -> SPOOLED;
+            case UNSAVED -> UNSAVED;
+        };
+    }
+}

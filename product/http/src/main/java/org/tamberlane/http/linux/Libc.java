@@ -1,0 +1,100 @@
+package org.tamberlane.http.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The system calls of the listener, which make no garbage. A failure is returned as the negative of its {@code errno}.
+ * The numbers are Linux's, and the same on x86-64 and ARM.
+ */
+public final class Libc {
+    public static final int EINTR = 4;
+    public static final int EAGAIN = 11;
+    public static final int SHUT_WR = 1;
+    public static final int SHUT_RDWR = 2;
+
+    static final int CLOEXEC = 0x80000;
+    static final int NONBLOCK = 0x800;
+
+    private static final int MSG_NOSIGNAL = 0x4000;
+    private static final int RLIMIT_NOFILE = 7;
+
+    private static final Linker LINKER = Linker.nativeLinker();
+    /** Arguments travel in registers, so one shape serves every function, and the JVM builds only one stub for it. */
+    private static final FunctionDescriptor SHAPE =
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+
+    private static final MethodHandle CALL = LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"));
+    private static final ThreadLocal<MemorySegment> ERRNO =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+
+    private static final MemorySegment ACCEPT4 = find("accept4");
+    private static final MemorySegment RECV = find("recv");
+    private static final MemorySegment SEND = find("send");
+    private static final MemorySegment SHUTDOWN = find("shutdown");
+    private static final MemorySegment CLOSE = find("close");
+    private static final MemorySegment SETSOCKOPT = find("setsockopt");
+    private static final MemorySegment GETRLIMIT = find("getrlimit");
+
+    private Libc() {}
+
+    public static int accept(int listener) {
+        return call(ACCEPT4, listener, 0, 0, NONBLOCK | CLOEXEC, 0);
+    }
+
+    public static int receive(int socket, long address, int length) {
+        return call(RECV, socket, address, length, 0, 0);
+    }
+
+    public static int send(int socket, long address, int length) {
+        return call(SEND, socket, address, length, MSG_NOSIGNAL, 0);
+    }
+
+    public static void shutdown(int socket, int how) {
+        call(SHUTDOWN, socket, how, 0, 0, 0);
+    }
+
+    public static void close(int file) {
+        call(CLOSE, file, 0, 0, 0, 0);
+    }
+
+    public static int setOption(int socket, int level, int name, MemorySegment value) {
+        return call(SETSOCKOPT, socket, level, name, value.address(), value.byteSize());
+    }
+
+    /** The most files that this process may have open now. */
+    public static long fileLimit() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            require(call(GETRLIMIT, RLIMIT_NOFILE, limits.address(), 0, 0, 0), "getrlimit");
+            return limits.get(JAVA_LONG, 0);
+        }
+    }
+
+    static MemorySegment find(String function) {
+        return LINKER.defaultLookup().findOrThrow(function);
+    }
+
+    static int call(MemorySegment function, long a, long b, long c, long d, long e) {
+        MemorySegment errno = ERRNO.get();
+        try {
+            int result = (int) CALL.invokeExact(function, errno, a, b, c, d, e);
+            return result >= 0 ? result : -errno.get(JAVA_INT, 0);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("cannot call the C library", cause);
+        }
+    }
+
+    static int require(int result, String function) {
+        if (result < 0) {
+            throw new IllegalStateException(function + " failed with errno " + -result);
+        }
+        return result;
+    }
+}

@@ -1,0 +1,82 @@
+package org.tamberlane.http.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** One thread's epoll set, triggered by level. Each poll reports every file that is ready, so it proves the others empty. */
+public final class Poller implements AutoCloseable {
+    public static final int READ = 1;
+    public static final int WRITE = 4;
+
+    private static final int ADD = 1;
+    private static final int DELETE = 2;
+    private static final int MODIFY = 3;
+    private static final int EDGE_TRIGGERED = 1 << 31;
+    private static final int NO_FILE = -1;
+
+    /** An {@code epoll_event} is packed only on x86-64. */
+    private static final int DATA_AT = System.getProperty("os.arch").equals("amd64") ? 4 : 8;
+
+    private static final int EVENT_BYTES = DATA_AT + Long.BYTES;
+
+    private static final MemorySegment CREATE = Libc.find("epoll_create1");
+    private static final MemorySegment CONTROL = Libc.find("epoll_ctl");
+    private static final MemorySegment WAIT = Libc.find("epoll_wait");
+    private static final MemorySegment EVENTFD = Libc.find("eventfd");
+    private static final MemorySegment WRITE_EVENT = Libc.find("eventfd_write");
+
+    private final int epoll = Libc.require(Libc.call(CREATE, Libc.CLOEXEC, 0, 0, 0, 0), "epoll_create1");
+    private final int bell = Libc.require(Libc.call(EVENTFD, 0, Libc.CLOEXEC | Libc.NONBLOCK, 0, 0, 0), "eventfd");
+    private final MemorySegment change = Arena.ofAuto().allocate(JAVA_LONG, 2);
+    private MemorySegment events = MemorySegment.NULL;
+    private int watchedFiles = 1;
+    private boolean closed;
+
+    public Poller() {
+        control(ADD, bell, READ | EDGE_TRIGGERED, NO_FILE);
+    }
+
+    /** Changes what a file is watched for, where 0 is nothing, not even a hang-up. */
+    public void watch(int file, int before, int wanted) {
+        if (wanted != before) {
+            control(before == 0 ? ADD : wanted == 0 ? DELETE : MODIFY, file, wanted, file);
+            watchedFiles += Integer.signum(wanted) - Integer.signum(before);
+        }
+    }
+
+    private void control(int operation, int file, int wanted, int data) {
+        change.set(JAVA_INT, 0, wanted);
+        change.set(JAVA_INT, DATA_AT, data);
+        Libc.require(Libc.call(CONTROL, epoll, operation, file, change.address(), 0), "epoll_ctl");
+    }
+
+    /** Returns how many files are ready, or a negative number if a signal ended the wait. */
+    public int poll(int timeoutMillis) {
+        if (events.byteSize() < (long) watchedFiles * EVENT_BYTES) {
+            events = Arena.ofAuto().allocate(2L * watchedFiles * EVENT_BYTES, Long.BYTES);
+        }
+        return Libc.call(WAIT, epoll, events.address(), watchedFiles, timeoutMillis, 0);
+    }
+
+    /** A file that the last poll found, or a negative number for a {@link #wake}. */
+    public int file(int index) {
+        return events.get(JAVA_INT, (long) index * EVENT_BYTES + DATA_AT);
+    }
+
+    /** Ends the current or the next poll. Any thread may call it. */
+    public synchronized void wake() {
+        if (!closed) {
+            Libc.call(WRITE_EVENT, bell, 1, 0, 0, 0);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        Libc.close(bell);
+        Libc.close(epoll);
+    }
+}

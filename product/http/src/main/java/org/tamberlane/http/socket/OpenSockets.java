@@ -1,0 +1,46 @@
+package org.tamberlane.http.socket;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.tamberlane.http.linux.Libc;
+
+/** Counts the sockets of all threads, and makes room for new ones at the cost of the oldest that have shown no key. */
+public final class OpenSockets {
+    private final LinkedHashSet<ClientSocket> keyless = new LinkedHashSet<>();
+    /** Shut down here, and still to be read to their end and closed by their threads. */
+    private final Set<ClientSocket> dropped = new HashSet<>();
+
+    private volatile int count;
+
+    public int count() {
+        return count;
+    }
+
+    synchronized void add(ClientSocket socket) {
+        keyless.add(socket);
+        count = count + 1;
+    }
+
+    synchronized void markKeyed(ClientSocket socket) {
+        keyless.remove(socket);
+    }
+
+    /** Drops sockets that have shown no key, until only {@code most} of any kind are left. */
+    synchronized void dropDownTo(int most) {
+        while (count - dropped.size() > most && !keyless.isEmpty()) {
+            ClientSocket oldest = keyless.removeFirst();
+            dropped.add(oldest);
+            Libc.shutdown(oldest.fd, Libc.SHUT_RDWR);
+        }
+    }
+
+    void close(ClientSocket socket) {
+        synchronized (this) { // First, so that no later holder of the same number is shut down.
+            keyless.remove(socket);
+            dropped.remove(socket);
+            count = count - 1;
+        }
+        Libc.close(socket.fd);
+    }
+}

@@ -1,0 +1,49 @@
+package org.tamberlane.http.socket;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.arrival.PollClock;
+import org.tamberlane.http.guard.DeadlineRing;
+import org.tamberlane.http.linux.Poller;
+
+/** What the sockets of one thread share. */
+public final class SocketThread implements AutoCloseable {
+    public final Poller poller = new Poller();
+    public final PollClock clock = new PollClock(System.nanoTime());
+
+    @Nullable
+    DeadlineRing guard;
+
+    /** Every byte to or from the kernel passes through here, so it stays in the cache. */
+    private ByteBuffer wire = ByteBuffer.allocateDirect(0);
+
+    private long wireAddress;
+
+    /** Has the kernel enforce deadlines, and returns whether it can. Call it on the thread itself. */
+    public boolean openGuard() {
+        guard = DeadlineRing.open().orElse(null);
+        return guard != null;
+    }
+
+    /** An empty buffer of at least this size, which is valid until the next call. */
+    ByteBuffer wire(int bytes) {
+        if (wire.capacity() < bytes) {
+            wire = ByteBuffer.allocateDirect(Math.max(bytes, 2 * wire.capacity()));
+            wireAddress = MemorySegment.ofBuffer(wire).address();
+        }
+        return wire.clear();
+    }
+
+    long wireAddress() {
+        return wireAddress;
+    }
+
+    @Override
+    public void close() {
+        poller.close();
+        if (guard != null) {
+            guard.close();
+        }
+    }
+}

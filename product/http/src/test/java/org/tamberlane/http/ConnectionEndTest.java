@@ -1,0 +1,158 @@
+package org.tamberlane.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.http.RawClient.post;
+
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** However a connection ends, every request that has arrived whole reaches the handler. */
+@ParameterizedClass(name = "https {0}, kernel guard {1}")
+@CsvSource({"false, true", "true, true"})
+@Timeout(20)
+class ConnectionEndTest extends ListenerRig {
+    private static final String WIN = "GET /win?" + "x".repeat(150) + " HTTP/1.1\r\n\r\n";
+    /** More than one read and one turn take, and fewer than a socket's buffer holds. */
+    private static final int WINS = 300;
+
+    @Test
+    void theClientClosesBehindItsWins() throws Exception {
+        RawClient client = established();
+        freeze();
+        client.send(WIN.repeat(WINS)).socket.shutdownOutput(); // Over TLS, with a close_notify.
+        thaw.release();
+        await(() -> wins.get() == WINS);
+    }
+
+    @Test
+    void theClientResetsSoThatEveryWriteFails() throws Exception {
+        RawClient client = established();
+        Socket tcp = tcpSockets.getLast();
+        freeze();
+        client.send((echo("a") + WIN).repeat(WINS / 2));
+        tcp.setSoLinger(true, 0);
+        tcp.close();
+        thaw.release();
+        await(() -> wins.get() == WINS / 2);
+        await(() -> listener.connections() == 1);
+    }
+
+    @Test
+    void theClientConnectsSendsAndLeavesWithoutReading() throws Exception {
+        for (int i = 0; i < 50; i++) {
+            connect().send(WIN);
+            tcpSockets.getLast().close();
+        }
+        await(() -> wins.get() == 50);
+    }
+
+    @Test
+    void anEarlierRequestEndsTheConnectionOrFails() throws Exception {
+        List<String> endings = List.of(
+                post("/echo/60000", "Connection: close\r\n", "a"),
+                "GET /gone HTTP/1.0\r\n\r\n",
+                post("/echo/NaN", "", ""),
+                echo("x".repeat(MAX_BODY_BYTES + 1)));
+        for (String ending : endings) {
+            wins.set(0);
+            connect().send(ending + WIN.repeat(20));
+            await(() -> wins.get() == 20);
+        }
+    }
+
+    @Test
+    void aResponseIsCutShortAtItsDeadline() throws Exception {
+        RawClient client = connect().send(post("/echo/" + 10 * SHORT_DEADLINE_MILLIS, "", "x".repeat(MAX_BODY_BYTES)));
+        assertThat(outcomes.take()).isTrue();
+        client.send(WIN.repeat(WINS));
+        await(() -> wins.get() == WINS);
+        assertThat(client.bytesUntilClosed()).isLessThan(MAX_BODY_BYTES);
+    }
+
+    @Test
+    void aClientThatDoesNotReadIsTimedOut() throws Exception {
+        listener.close();
+        listener = start(Duration.ofSeconds(2));
+        RawClient client = connect().send(echo("x".repeat(MAX_BODY_BYTES)));
+        assertThat(outcomes.take()).isTrue();
+        client.send(WIN.repeat(WINS));
+        await(() -> listener.connections() == 0);
+        assertThat(wins).hasValue(WINS);
+    }
+
+    @Test
+    void winsFollowTheLastAnswerOfADrain() throws Exception {
+        RawClient client = established();
+        listener.drain();
+        assertThat(client.send(echo("a")).read().head()).contains("Connection: close");
+        client.send(WIN.repeat(WINS));
+        await(() -> wins.get() == WINS);
+    }
+
+    @Test
+    void theListenerClosesWhileWinsWaitInSocketsAndInTheAcceptQueue() throws Exception {
+        RawClient client = connect().send(post("/patient", "", ""));
+        assertThat(client.read().status()).isEqualTo(410);
+        patientMustWait = true;
+        freeze();
+        client.send(WIN.repeat(WINS));
+        int unaccepted = https ? 0 : 100;
+        for (int i = 0; i < unaccepted; i++) {
+            connect().send(WIN);
+        }
+        Thread closer = Thread.ofPlatform().start(listener::close);
+        await(() -> closer.getState() == Thread.State.WAITING);
+        thaw.release();
+        closer.join();
+        assertThat(wins).hasValue(WINS + unaccepted);
+    }
+
+    @Test
+    void stalledUploadsWithoutAKeyGiveWayToThoseWithOne() throws Exception {
+        String large = echo("x".repeat(2 << 20));
+        RawClient keyed = connect().send(large.substring(0, large.length() - 1));
+        RawClient unknown = connect().send(WIN.substring(0, 100));
+        String stalled = post("/gone", "", "x".repeat(MAX_BODY_BYTES)).substring(0, 1 << 20);
+        for (int i = 0; i < 96; i++) {
+            connect().send(stalled);
+        }
+        await(() -> listener.connections() < 70);
+
+        assertThat(keyed.send("x").read().body()).hasSize(2 << 20);
+        unknown.send(WIN.substring(100) + WIN.repeat(WINS));
+        await(() -> wins.get() == WINS + 1);
+    }
+
+    @Test
+    void atTheCapTheOldestConnectionWithoutAKeyIsDropped() throws Exception {
+        listener.close();
+        maxConnections = 10;
+        listener = start(Duration.ofMinutes(1));
+        RawClient keyed = established();
+        List<RawClient> idle = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            idle.add(new RawClient(connectTcp()));
+        }
+        clients.addAll(idle);
+        RawClient newest = established();
+
+        for (RawClient dropped : idle.subList(0, 92)) {
+            dropped.bytesUntilClosed();
+        }
+        await(() -> listener.connections() == 10);
+        assertThat(keyed.send(echo("b")).read().body()).isEqualTo("b");
+        assertThat(newest.send(echo("c")).read().body()).isEqualTo("c");
+    }
+
+    private RawClient established() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        return client;
+    }
+}

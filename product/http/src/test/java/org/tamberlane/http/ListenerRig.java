@@ -1,0 +1,218 @@
+package org.tamberlane.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.tamberlane.http.RawClient.post;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.pkitesting.CertificateBuilder;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.Request;
+
+/** A listener with one worker and a handler that tests control, and its clients. */
+abstract class ListenerRig {
+    static final int MAX_BODY_BYTES = 8 << 20;
+    static final int SHORT_DEADLINE_MILLIS = 200;
+    static final Answer GONE = Answer.error(410, "gone");
+
+    @Parameter(0)
+    boolean https;
+
+    @Parameter(1)
+    boolean kernelGuard;
+
+    final BlockingQueue<Consumer<Answer>> deferred = new LinkedBlockingQueue<>();
+    final BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
+    final Semaphore frozen = new Semaphore(0);
+    final Semaphore thaw = new Semaphore(0);
+    final List<RawClient> clients = new ArrayList<>();
+    final List<Socket> tcpSockets = new ArrayList<>();
+    final AtomicInteger wins = new AtomicInteger();
+    final AtomicInteger patientHandled = new AtomicInteger();
+    final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
+    volatile boolean patientMustWait;
+    int maxConnections = HttpListener.MAX_CONNECTIONS;
+    HttpListener listener;
+    boolean splitsWrites;
+
+    @BeforeEach
+    void start() throws Exception {
+        listener = start(Duration.ofMinutes(1));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (Socket tcp : tcpSockets) {
+            tcp.close(); // Closing TLS would wait for answers that are still deferred.
+        }
+        for (RawClient client : clients) {
+            client.close();
+        }
+        listener.close();
+    }
+
+    /**
+     * {@code /echo/N} returns the body if it can within N ms of the request's arrival. It, {@code /win}, {@code /defer} and
+     * {@code /patient} count as showing a key.
+     */
+    private final class Handler implements RequestHandler {
+        private final Answers answers;
+
+        Handler(Answers answers) {
+            this.answers = answers;
+        }
+
+        @Override
+        public Kind handle(Request request, Responder responder) throws RefusedException {
+            switch (request.target().split("\\?")[0]) {
+                case "/win", "/defer" -> {
+                    int ticket = responder.defer();
+                    wins.incrementAndGet();
+                    deferred.add(answer -> answers.give(ticket, answer));
+                    return Kind.PATIENT;
+                }
+                case "/patient" -> {
+                    patientHandled.incrementAndGet();
+                    responder.send(GONE);
+                    return Kind.PATIENT;
+                }
+                case "/gone" -> {
+                    responder.send(GONE);
+                    return Kind.KEYLESS;
+                }
+                case "/count" -> {
+                    patientCounts.add(patientHandled.get());
+                    responder.send(Answer.NO_CONTENT);
+                }
+                case "/freeze" -> {
+                    frozen.release();
+                    thaw.acquireUninterruptibly();
+                    responder.send(Answer.NO_CONTENT);
+                }
+                default -> echo(request, responder);
+            }
+            return Kind.URGENT;
+        }
+
+        private void echo(Request request, Responder responder) throws RefusedException {
+            if (!responder.postponeIfBehind()) {
+                long allowed = TimeUnit.MILLISECONDS.toNanos(
+                        Long.parseLong(request.target().substring("/echo/".length())));
+                ByteBuffer body = request.body();
+                var json = new byte[body.remaining()];
+                body.get(json);
+                responder.sendBefore(responder.arrivalNanos() + allowed, json, json.length, 0);
+            }
+        }
+
+        @Override
+        public boolean showsKey(Request head) {
+            return !head.target().equals("/gone");
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return !patientMustWait;
+        }
+
+        @Override
+        public void settle(int tag, boolean maybeSent) {
+            outcomes.add(maybeSent);
+        }
+    }
+
+    /** Stops the worker in the middle of a turn, until {@link #thaw} is released. */
+    void freeze() throws Exception {
+        connect().send(post("/freeze", "", ""));
+        frozen.acquire();
+    }
+
+    static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(5);
+        }
+    }
+
+    HttpListener start(Duration idleTimeout) throws Exception {
+        SslContext tls = null;
+        if (https) {
+            var certificate = new CertificateBuilder()
+                    .subject("CN=localhost")
+                    .setIsCertificateAuthority(true)
+                    .buildSelfSigned();
+            tls = SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build();
+        }
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return HttpListener.start(
+                new ListenerSettings(address, tls, 1, maxConnections, MAX_BODY_BYTES, idleTimeout, kernelGuard),
+                Handler::new);
+    }
+
+    Socket connectTcp() throws IOException {
+        return new Socket(listener.address().getAddress(), listener.address().getPort()) {
+            @Override
+            public OutputStream getOutputStream() throws IOException {
+                return new FilterOutputStream(super.getOutputStream()) {
+                    @Override
+                    public void write(byte[] bytes, int from, int length) throws IOException {
+                        int early = splitsWrites ? length / 2 : 0;
+                        out.write(bytes, from, early);
+                        LockSupport.parkNanos(
+                                splitsWrites ? TimeUnit.MILLISECONDS.toNanos(2 * SHORT_DEADLINE_MILLIS) : 0);
+                        out.write(bytes, from + early, length - early);
+                    }
+                };
+            }
+        };
+    }
+
+    RawClient connect() throws Exception {
+        Socket socket = connectTcp();
+        tcpSockets.add(socket);
+        if (https) {
+            SSLContext tls = SSLContext.getInstance("TLS");
+            tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+            socket = tls.getSocketFactory().createSocket(socket, "localhost", socket.getPort(), true);
+        }
+        clients.add(new RawClient(socket));
+        return clients.getLast();
+    }
+
+    static String echo(String body) {
+        return post("/echo/60000", "", body);
+    }
+
+    static String gzip(String text) throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(compressed)) {
+            out.write(text.getBytes(ISO_8859_1));
+        }
+        return compressed.toString(ISO_8859_1);
+    }
+}
