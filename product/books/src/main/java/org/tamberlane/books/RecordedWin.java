@@ -51,6 +51,11 @@ public record RecordedWin(
         return unpriced() || lacksMultiplier();
     }
 
+    /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
+    public boolean isRepricedBy(Notice notice) {
+        return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
+    }
+
     /** The part of its price that was written off, since it came after its window or a final loss. */
     public long uncoveredNanoUsd() {
         return priceNanoUsd() - chargedNanoUsd;

@@ -27,8 +27,6 @@ public record WinRow(
         RecordedWin recorded,
         @Nullable RecordedWin corrected,
         long ledgerMillis) {
-    private static final Timing[] TIMINGS = Timing.values();
-
     /** Whether the bid's price was still held when its win came. A late win is charged only from free money. */
     public enum Timing {
         IN_WINDOW,
@@ -99,31 +97,4 @@ public record WinRow(
         return corrected == null ? recorded.totals() : recorded.totals().minus(corrected.totals());
     }
 
-    /** As formats 1 to 3 store it. See {@link WinRows}. */
-    static void writeUnpacked(WireWriter out, WinRow row) {
-        out.text(row.campaign).record(row.notice, Parts::writeNotice);
-        out.number(row.recorded.chargedNanoUsd()).choice(row.timing());
-        if (out.has(Format.RECORDS)) {
-            out.number(row.recorded.day() - row.bid().day()).number(row.recorded.aboveBidNanoUsd());
-            out.optional(row.corrected, RecordedWin::write).number(row.ledgerMillis);
-        }
-    }
-
-    static WinRow readUnpacked(WireReader in) {
-        String campaign = in.text();
-        Notice notice = in.record(Parts::readNotice);
-        long chargedNanoUsd = in.amount();
-        Timing timing = in.choice(TIMINGS);
-        if (!in.more()) {
-            return new WinRow(campaign, notice, chargedNanoUsd, timing);
-        }
-        var recorded = new RecordedWin(
-                notice.bid().day() + (int) in.number(),
-                notice.costNanoUsd(),
-                chargedNanoUsd,
-                in.amount(),
-                timing,
-                notice.kind());
-        return new WinRow(campaign, notice, recorded, in.optional(RecordedWin::read), in.amount());
-    }
 }

@@ -1,5 +1,6 @@
 package org.tamberlane.books;
 
+import org.tamberlane.books.released.UnpackedRows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class WinRows {
 
     public static void write(WireWriter out, List<WinRow> rows, int format) {
         if (format < Format.PACKED_ROWS) {
-            rows.forEach(row -> out.header(format).record(row, WinRow::writeUnpacked));
+            rows.forEach(row -> out.header(format).record(row, UnpackedRows::write));
         } else if (!rows.isEmpty()) {
             out.header(format).record(rows, (fields, all) -> fields.list(all, new WinRows()::writePacked));
         }
@@ -45,7 +46,7 @@ public final class WinRows {
         List<WinRow> rows = new ArrayList<>();
         while (!in.atEnd()) {
             if (in.header("win row") < Format.PACKED_ROWS) {
-                rows.add(in.record(WinRow::readUnpacked));
+                rows.add(in.record(UnpackedRows::read));
             } else {
                 rows.addAll(in.record(fields -> fields.list(new WinRows()::readPacked)));
             }

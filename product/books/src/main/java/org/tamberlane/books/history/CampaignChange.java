@@ -29,14 +29,14 @@ public record CampaignChange(
         Budgets budgets,
         List<Settings> others) {
     public record Budgets(long dailyNanoUsd, @Nullable Long totalNanoUsd) {
-        void write(WireWriter out) {
+        public void write(WireWriter out) {
             out.number(dailyNanoUsd).flag(totalNanoUsd != null);
             if (totalNanoUsd != null) {
                 out.number(totalNanoUsd);
             }
         }
 
-        static Budgets read(WireReader in) {
+        public static Budgets read(WireReader in) {
             return new Budgets(in.amount(), in.flag() ? in.amount() : null);
         }
     }

@@ -1,5 +1,6 @@
 package org.tamberlane.books.history;
 
+import org.tamberlane.books.released.ReleasedHistory;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

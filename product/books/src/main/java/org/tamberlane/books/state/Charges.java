@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.books.released.UnkeptCorrections;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
@@ -75,7 +76,7 @@ final class Charges {
     Corrected correct(
             RecordedWin before, boolean keptBefore, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
         Bid bid = notice.bid();
-        boolean reprices = notice.kind().corrects(before.basis()) || replacesZero(notice, before);
+        boolean reprices = before.isRepricedBy(notice);
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
         boolean ofItsDay = before.day() == bid.day();
@@ -117,31 +118,15 @@ final class Charges {
     }
 
     /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */
-    RecordedWin correctFromFreeMoney(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
-        boolean reprices = notice.kind().corrects(before.basis()) || replacesZero(notice, before);
-        long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
-        long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
-        long charged = 0;
-        if (before.chargedNanoUsd() == before.priceNanoUsd()) {
-            // What the budget no longer has room for counts as above the bid.
-            price = Math.min(price, before.chargedNanoUsd() + book.uncommittedNanoUsd(day));
-            charged = price;
-            book.move(day, charged - before.chargedNanoUsd(), 0);
-        } else if (before.isWrittenOffAsLate() && !afterLoss && claimants.cover(notice)) {
-            LedgerAccount account = accountHolding(notice);
-            if (account != null && before.day() == notice.bid().day()) {
-                charged = price;
-                resolve(account, notice.bid(), charged);
-            }
+    RecordedWin correctUnkept(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
+        boolean claimed = before.isWrittenOffAsLate() && !afterLoss && before.day() == notice.bid().day() && claimants.cover(notice);
+        LedgerAccount account = claimed ? accountHolding(notice) : null;
+        RecordedWin after = UnkeptCorrections.correct(before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != null);
+        if (account != null) {
+            resolve(account, notice.bid(), after.chargedNanoUsd());
+        } else {
+            book.move(day, after.chargedNanoUsd() - before.chargedNanoUsd(), 0);
         }
-        return new RecordedWin(
-                before.day(), cost, charged, cost - price, before.timing(), reprices ? notice.kind() : before.basis());
-    }
-
-    private boolean replacesZero(Notice notice, RecordedWin before) {
-        return before.lacksMultiplier()
-                && before.costNanoUsd() == 0
-                && notice.kind() == before.basis()
-                && timeline.format() >= Format.PRICE_AFTER_ZERO;
+        return after;
     }
 }

@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.books.released.Watermarks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;

@@ -243,7 +243,7 @@ final class Outcomes {
                 remember(bid, after, corrected.keeps());
             }
         } else {
-            after = charges.correctFromFreeMoney(before, notice, lost.contains(bid), book, day);
+            after = charges.correctUnkept(before, notice, lost.contains(bid), book, day);
             if (after.equals(before)) {
                 return;
             }

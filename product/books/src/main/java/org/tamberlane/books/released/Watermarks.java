@@ -1,4 +1,4 @@
-package org.tamberlane.books.state;
+package org.tamberlane.books.released;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.tamberlane.escrow.Terms;
@@ -7,16 +7,19 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * How far each broker's bidders had got with committing their wins, in the formats that had no {@link Claimants}. No
+ * How far each broker's bidders had got with committing their wins, in the formats that had no claims. No
  * period closes until the lowest watermark has passed it. Entries in those formats must still replay as they did.
  */
-final class Watermarks {
+public final class Watermarks {
+    /** A watermark may trail ledger time by this much before periods wait for it. */
+    private static final long SLACK_MILLIS = 11_000;
+
     private record Mark(long lease, long lastReply, long stampMillis, long refreshedMillis, long renewedMillis) {}
 
     private final Long2ObjectLinkedOpenHashMap<Mark> markByLease = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Takes a renewal of a live lease. */
-    void hear(Renewal renewal, long nowMillis) {
+    public void hear(Renewal renewal, long nowMillis) {
         long lease = renewal.lease();
         Mark last = markByLease.get(lease);
         if (renewal.lastReply() > (last == null ? 0 : last.lastReply)) {
@@ -27,22 +30,22 @@ final class Watermarks {
         }
     }
 
-    /** The lowest that still stands, or {@link Renewal#NO_WATERMARK}. */
-    long lowestMillis(long nowMillis) {
-        long lowest = Renewal.NO_WATERMARK;
+    /** How far behind ledger time periods must close, while bidders still have wins that may belong to them. */
+    public long lagMillis(long nowMillis) {
+long lowest = Renewal.NO_WATERMARK;
         for (Mark mark : markByLease.values()) {
             if (nowMillis - mark.refreshedMillis < Terms.LEASE_MILLIS) {
                 lowest = Math.min(lowest, mark.stampMillis);
             }
         }
-        return lowest;
+        return Math.max(0, nowMillis - Math.min(nowMillis, lowest) - SLACK_MILLIS);
     }
 
-    void forgetExpired(long nowMillis) {
+    public void forgetExpired(long nowMillis) {
         markByLease.values().removeIf(mark -> nowMillis - mark.renewedMillis >= Terms.LEASE_MILLIS);
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.records(
                 markByLease.values(),
                 (item, mark) -> item.number(mark.lease)
@@ -52,7 +55,7 @@ final class Watermarks {
                         .number(mark.renewedMillis));
     }
 
-    void read(WireReader in) {
+    public void read(WireReader in) {
         in.records(item -> new Mark(item.amount(), item.amount(), item.amount(), item.amount(), item.amount()))
                 .forEach(this::add);
     }

@@ -1,5 +1,7 @@
-package org.tamberlane.books.history;
+package org.tamberlane.books.released;
 
+import org.tamberlane.books.history.FinalDay;
+import org.tamberlane.books.history.CampaignChange;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +22,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * different snapshots, so it can move to the log only at the first entry of a newer format. Until then it stays
  * encoded, as it may have filled the heap that it came from.
  */
-final class ReleasedHistory {
+public final class ReleasedHistory {
     private record DayWithWins(LocalDate date, long budgetNanoUsd, SortedMap<String, Totals> totalsByExchange) {
         static DayWithWins read(WireReader in) {
             return new DayWithWins(LocalDate.ofEpochDay(in.number()), in.amount(), Totals.readByExchange(in));
@@ -35,7 +37,7 @@ final class ReleasedHistory {
     private byte[] changes = {};
 
     /** From a page of format 1 or 2. */
-    static ReleasedHistory readReleased(WireReader in) {
+    public static ReleasedHistory readReleased(WireReader in) {
         var history = new ReleasedHistory();
         history.days = in.bytes();
         var changes = new WireWriter();
@@ -46,18 +48,18 @@ final class ReleasedHistory {
         return history;
     }
 
-    static ReleasedHistory read(WireReader in) {
+    public static ReleasedHistory read(WireReader in) {
         var history = new ReleasedHistory();
         history.days = in.bytes();
         history.changes = in.bytes();
         return history;
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.bytes(days).bytes(changes);
     }
 
-    void add(FinalDay day) {
+    public void add(FinalDay day) {
         if (!day.totalsByExchange().isEmpty()) {
             List<DayWithWins> all = new ArrayList<>(daysWithWins());
             all.add(new DayWithWins(day.date(), day.budgetNanoUsd(), day.totalsByExchange()));
@@ -68,7 +70,7 @@ final class ReleasedHistory {
         }
     }
 
-    void add(CampaignChange change) {
+    public void add(CampaignChange change) {
         if (change.changesBudgets()) {
             var out = new WireWriter();
             writeChange(out, change);
@@ -79,7 +81,7 @@ final class ReleasedHistory {
     }
 
     /** The changes that those formats would still hold, wherever they last dropped some: one is from before the date. */
-    List<CampaignChange> changesKeptFrom(LocalDate keptFrom) {
+    public List<CampaignChange> changesKeptFrom(LocalDate keptFrom) {
         List<CampaignChange> kept = new ArrayList<>();
         for (var in = new WireReader(changes); !in.atEnd(); ) {
             CampaignChange change =
@@ -101,7 +103,7 @@ final class ReleasedHistory {
     }
 
     /** The days from one date until just before another. A day without wins had the last budget set by then. */
-    List<FinalDay> days(LocalDate keptFrom, LocalDate until, List<CampaignChange> keptChanges) {
+    public List<FinalDay> days(LocalDate keptFrom, LocalDate until, List<CampaignChange> keptChanges) {
         NavigableMap<LocalDate, Long> budgets = new TreeMap<>();
         keptChanges.forEach(change -> budgets.put(change.day(), change.budgets().dailyNanoUsd()));
         Map<LocalDate, DayWithWins> withWins = new TreeMap<>();
