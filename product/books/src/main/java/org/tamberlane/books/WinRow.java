@@ -7,10 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Parts;
-import org.tamberlane.escrow.wire.WireReader;
-import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * One line of the win log: a win, or a correction of one, whose amounts are differences. The rows of a campaign and day
@@ -96,5 +92,4 @@ public record WinRow(
     public Totals totals() {
         return corrected == null ? recorded.totals() : recorded.totals().minus(corrected.totals());
     }
-
 }

@@ -1,11 +1,11 @@
 package org.tamberlane.books;
 
-import org.tamberlane.books.released.UnpackedRows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.released.UnpackedRows;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.IdRun;

@@ -64,7 +64,7 @@ final class NoticeMutants {
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
-                                new Edit(OUTCOMES, "win == null ? won.contains(bid) :", "win == null ? true :"))
+                                new Edit(OUTCOMES, "return won.contains(bid) &&", "return"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",
@@ -85,8 +85,8 @@ final class NoticeMutants {
                         "the leader leaves out only wins that are on record",
                         new Edit(
                                 OUTCOMES,
-                                "&& won.contains(bid) && !unpriced.contains(bid)",
-                                "&& !unpriced.contains(bid)")),
+                                "&& won.contains(bid) && correctable.get(bid) == null",
+                                "&& correctable.get(bid) == null")),
                 new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(

@@ -1,9 +1,9 @@
 package org.tamberlane.books.history;
 
-import org.tamberlane.books.released.ReleasedHistory;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.released.ReleasedHistory;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;

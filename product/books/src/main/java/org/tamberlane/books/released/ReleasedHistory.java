@@ -1,7 +1,5 @@
 package org.tamberlane.books.released;
 
-import org.tamberlane.books.history.FinalDay;
-import org.tamberlane.books.history.CampaignChange;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +9,9 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;

@@ -13,13 +13,21 @@ public final class UnkeptCorrections {
      *
      * @param claimed whether the win was written off, and its bid's account has kept its money for this notice
      */
-    public static RecordedWin correct(RecordedWin before, Notice notice, int format, long freeNanoUsd, boolean claimed) {
-        boolean reprices = format >= Format.PRICE_AFTER_ZERO ? before.isRepricedBy(notice) : notice.kind().corrects(before.basis());
+    public static RecordedWin correct(
+            RecordedWin before, Notice notice, int format, long freeNanoUsd, boolean claimed) {
+        boolean reprices = format >= Format.PRICE_AFTER_ZERO
+                ? before.isRepricedBy(notice)
+                : notice.kind().corrects(before.basis());
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
         boolean wasPaid = before.uncoveredNanoUsd() == 0;
         price = wasPaid ? Math.min(price, before.chargedNanoUsd() + freeNanoUsd) : price;
         return new RecordedWin(
-                before.day(), cost, wasPaid || claimed ? price : 0, cost - price, before.timing(), reprices ? notice.kind() : before.basis());
+                before.day(),
+                cost,
+                wasPaid || claimed ? price : 0,
+                cost - price,
+                before.timing(),
+                reprices ? notice.kind() : before.basis());
     }
 }

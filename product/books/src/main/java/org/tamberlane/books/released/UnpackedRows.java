@@ -19,7 +19,8 @@ public final class UnpackedRows {
         out.text(row.campaign()).record(row.notice(), Parts::writeNotice);
         out.number(row.recorded().chargedNanoUsd()).choice(row.timing());
         if (out.has(Format.RECORDS)) {
-            out.number(row.recorded().day() - row.bid().day()).number(row.recorded().aboveBidNanoUsd());
+            out.number(row.recorded().day() - row.bid().day())
+                    .number(row.recorded().aboveBidNanoUsd());
             out.optional(row.corrected(), RecordedWin::write).number(row.ledgerMillis());
         }
     }

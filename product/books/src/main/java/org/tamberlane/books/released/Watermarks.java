@@ -32,7 +32,7 @@ public final class Watermarks {
 
     /** How far behind ledger time periods must close, while bidders still have wins that may belong to them. */
     public long lagMillis(long nowMillis) {
-long lowest = Renewal.NO_WATERMARK;
+        long lowest = Renewal.NO_WATERMARK;
         for (Mark mark : markByLease.values()) {
             if (nowMillis - mark.refreshedMillis < Terms.LEASE_MILLIS) {
                 lowest = Math.min(lowest, mark.stampMillis);

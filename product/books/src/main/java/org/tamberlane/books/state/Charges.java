@@ -1,9 +1,9 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.books.released.UnkeptCorrections;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.released.UnkeptCorrections;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
@@ -119,9 +119,13 @@ final class Charges {
 
     /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */
     RecordedWin correctUnkept(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
-        boolean claimed = before.isWrittenOffAsLate() && !afterLoss && before.day() == notice.bid().day() && claimants.cover(notice);
+        boolean claimed = before.isWrittenOffAsLate()
+                && !afterLoss
+                && before.day() == notice.bid().day()
+                && claimants.cover(notice);
         LedgerAccount account = claimed ? accountHolding(notice) : null;
-        RecordedWin after = UnkeptCorrections.correct(before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != null);
+        RecordedWin after = UnkeptCorrections.correct(
+                before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != null);
         if (account != null) {
             resolve(account, notice.bid(), after.chargedNanoUsd());
         } else {

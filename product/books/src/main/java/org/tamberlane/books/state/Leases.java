@@ -1,12 +1,12 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.books.released.Watermarks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.released.Watermarks;
 import org.tamberlane.escrow.lease.Grantor;
 import org.tamberlane.escrow.lease.Lease;
 import org.tamberlane.escrow.message.Message;

@@ -77,13 +77,12 @@ final class Outcomes {
 
     boolean isSettled(Bid bid) {
         RecordedWin win = recent.get(bid);
-        if (timeline.format() < Format.KEPT_FOR_CORRECTIONS) {
-            return win == null ? won.contains(bid) : !win.isWrittenOffAsLate();
-        }
+        boolean keeps = timeline.format() >= Format.KEPT_FOR_CORRECTIONS;
         if (win != null) {
-            return !win.isCorrectable();
+            return keeps ? !win.isCorrectable() : !win.isWrittenOffAsLate();
         }
-        return bid.stampMillis() >= timeline.oldestStampMillis() && won.contains(bid) && correctable.get(bid) == null;
+        return won.contains(bid)
+                && (!keeps || (bid.stampMillis() >= timeline.oldestStampMillis() && correctable.get(bid) == null));
     }
 
     /** Records a notice for a campaign, which is null if these books never had it. It has a finding if it needs one. */
