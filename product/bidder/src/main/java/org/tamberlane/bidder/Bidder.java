@@ -137,8 +137,10 @@ final class Bidder implements Service {
         await(() -> uplink.hasReturnedLeases() && noticesInMemory() == 0 && uplink.spoolBytes() == 0);
         listener.close();
         await(() -> noticesInMemory() == 0);
-        if (noticesInMemory() > 0) {
-            LOG.error("Stopping with {} notices that are neither committed nor on disk", noticesInMemory());
+        // Only the node's own limit ends this wait.
+        while (noticesInMemory() > 0) {
+            LOG.error("Waiting to stop, with {} notices that are neither committed nor on disk", noticesInMemory());
+            await(() -> noticesInMemory() == 0);
         }
         if (uplink.spoolBytes() > 0) {
             LOG.warn("Uncommitted wins remain in the data folder; start a bidder on it to forward them");

@@ -186,7 +186,8 @@ class LeaderTest {
     @Test
     void spoolsGetAnEighthWhileOtherWinsAreWaiting() {
         story.pass(61_000);
-        var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);
+        // Its repeats are logged too, as each could bring its price.
+        var win = new Notice(Notice.Kind.UNPRICED_WIN, story.holder().want(1).bid(), 1, 0);
         for (int batch = 0; batch < 200; batch++) {
             leader.receive("live", new Notices(0, batch, Collections.nCopies(100, win)));
             leader.receive("spool", new Notices(0, batch, Collections.nCopies(100, win.in(new Custody(7, 0, true)))));

@@ -143,9 +143,10 @@ final class PlayedBidder implements Wallet.Listener {
             counts.wins.increment();
             committer.submit(
                     new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), wallMillis),
-                    outcome -> count(outcome, nowNanos));
+                    (_, outcome) -> count(outcome, nowNanos),
+                    0);
         } else {
-            committer.submit(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, wallMillis), _ -> {});
+            committer.submit(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, wallMillis), (_, _) -> {}, 0);
         }
     }
 

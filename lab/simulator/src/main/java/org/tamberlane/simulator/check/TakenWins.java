@@ -31,6 +31,9 @@ final class TakenWins {
     /** After a bidder was last heard, its claims have no longer than its money would: see {@link ReturnChecks}. */
     private static final long CLAIMABLE_MILLIS = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS;
 
+    /** A slow write that began before the disk was mended may take 4 s. */
+    private static final int MOST_LOOKS_UNSAVED = 7;
+
     /** One notice at one bidder. */
     private static final class Copy {
         final SentBid sent;
@@ -41,6 +44,8 @@ final class TakenWins {
         boolean onDisk;
         boolean keptInMemory;
         long claimableUntilMillis;
+        /** For how many looks in a row only memory has had it although the disk was sound. */
+        int looksUnsaved;
 
         Copy(SentBid sent, Notice notice, BidderNode bidder) {
             this.sent = sent;
@@ -60,6 +65,7 @@ final class TakenWins {
     private final Map<SentBid, List<Copy>> copiesByBid = new LinkedHashMap<>();
     private final Set<Copy> timely = new LinkedHashSet<>();
     private final Set<Copy> unanswered = new LinkedHashSet<>();
+    private final Set<Copy> refused = new LinkedHashSet<>();
     private final Map<BidderNode, long[]> newestStamps = new HashMap<>();
 
     TakenWins(World world, SentBids bids, Tally tally) {
@@ -67,6 +73,7 @@ final class TakenWins {
         this.bids = bids;
         this.tally = tally;
         world.scheduler().every(0, 1_000, () -> world.bidders().forEach(this::lookAtDisks));
+        world.scheduler().every(0, 1_000, () -> refused.removeIf(this::hasLeftMemory));
     }
 
     void took(BidderNode bidder, Notice notice) {
@@ -95,7 +102,27 @@ final class TakenWins {
             unanswered.remove(copy);
             copy.onDisk |= outcome == NoticeOutcome.SPOOLED;
             copy.keptInMemory |= outcome == NoticeOutcome.UNSAVED;
+            if (copy.keptInMemory) {
+                refused.add(copy);
+            }
         }
+    }
+
+    /** A win that the disk refused must reach it once it is sound, unless it is on record first. */
+    private boolean hasLeftMemory(Copy copy) {
+        VirtualDisk disk = copy.bidder.disks().get(copy.sent.bid.shard());
+        if (!copy.keptInMemory
+                || copy.sent.recorded != null
+                || copy.sent.refused
+                || disk.wins().anyMatch(win -> win.bid().equals(copy.notice.bid()))) {
+            return true;
+        }
+        copy.looksUnsaved = disk.isWell() && copy.bidder.isRunning() ? copy.looksUnsaved + 1 : 0;
+        if (copy.looksUnsaved > MOST_LOOKS_UNSAVED) {
+            throw new Violation(
+                    "%s keeps the win of %s only in memory, beside a sound disk", copy.bidder, copy.sent.bid.id());
+        }
+        return false;
     }
 
     /** The bidder is still trying to get this win committed. */

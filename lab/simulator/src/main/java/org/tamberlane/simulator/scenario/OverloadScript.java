@@ -4,8 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tamberlane.books.Books;
 import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
@@ -20,12 +26,15 @@ import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
 
 /**
- * Every bid wins, at a ledger that can commit only so many notices. First the requests would bring three times that many.
- * Then they fall to half of it, and a region is cut off until its spools hold seconds of the ledger's work.
+ * Every bid wins, at a ledger that can commit only so many notices. First the requests would bring three to ten
+ * times that many, for one campaign or hundreds, and perhaps under a short win window. Then they fall to half of it, and a region is cut off until its spools hold seconds of the ledger's work.
  */
 final class OverloadScript extends Script implements Observer {
     private static final long STEP_MILLIS = 10;
     private static final long WARM_UP_MILLIS = 8_000;
+
+    /** For each bidder to move to its best broker. */
+    private static final long SETTLING_MILLIS = 5_000;
 
     /** For wins to follow the first bids. */
     private static final long RAMP_MILLIS = 5_000;
@@ -35,6 +44,7 @@ final class OverloadScript extends Script implements Observer {
     private static final long CUT_MILLIS = 2_000;
     private static final long LONGEST_GAP_MILLIS = 250;
     private static final long RETRY_MILLIS = 1_000;
+    private static final long LARGE_CAPACITY = 6_000;
     private static final int REAL_SEGMENT_WINS = 8_000;
 
     /** Brokers and ledger nodes read notices this many times as fast as the ledger commits them. */
@@ -43,7 +53,6 @@ final class OverloadScript extends Script implements Observer {
     /** It has one replica, which does not lead. */
     private static final int CUT_REGION = 3;
 
-    private static final String WINNER = "winner";
     private static final String PAUSED = "paused";
 
     /** Its bids show whether a bidder has a permit and money. None is sent. */
@@ -51,6 +60,12 @@ final class OverloadScript extends Script implements Observer {
 
     private final ShardLog shard;
     private final long capacity;
+    private final int overload;
+    private final List<String> winners;
+
+    /** Otherwise the money for a bidder that changes brokers waits its turn in the log, and only permits are watched. */
+    private final boolean hasMoneyInTime;
+
     private final long longestNoticeDelayMillis;
     private final Map<BidderNode, Long> fundedMillis = new HashMap<>();
     private double load;
@@ -62,7 +77,12 @@ final class OverloadScript extends Script implements Observer {
     OverloadScript(Setup setup) {
         super(setup, layout(setup));
         shard = world.shards().getFirst();
-        capacity = dice.between(6_000, 10_000);
+        capacity = dice.chance(0.4) ? dice.between(LARGE_CAPACITY, 10_000) : dice.spread(800, LARGE_CAPACITY);
+        overload = dice.chance(0.5) ? 3 : 10;
+        int count = dice.chance(0.5) ? 1 : (int) (capacity / 20);
+        winners =
+                IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
+        hasMoneyInTime = count == 1 && capacity >= LARGE_CAPACITY;
         longestNoticeDelayMillis = dice.between(500, 4_000);
         world.observe(this);
     }
@@ -73,19 +93,22 @@ final class OverloadScript extends Script implements Observer {
                 2,
                 Math.max(4, setup.biddersOr(setup.dice().count(4, 40))),
                 setup.dice().seed());
-        return new Layout(geography, 1, 20, 10, NOON_MILLIS, BooksSettings.DEFAULT);
+        var settings = setup.dice().chance(0.5) ? BooksSettings.DEFAULT : new BooksSettings(10_000, 600_000, 92);
+        return new Layout(geography, 1, 20, 10, NOON_MILLIS, settings);
     }
 
     @Override
     void play() {
-        trace("the ledger commits " + capacity + " notices a second");
-        shard.commitNoticesAt(capacity);
+        trace("the ledger commits " + capacity + " notices a second, of " + winners.size() + " campaigns");
         world.bidders().forEach(bidder -> bidder.disks().getFirst().setSegmentWins(REAL_SEGMENT_WINS));
-        Stream.concat(world.ledgers().stream(), world.brokers().stream())
-                .forEach(node -> node.readNoticesAt(READING_SPEED * capacity));
-        List<String> campaigns = List.of(WINNER, PAUSED, WATCHED);
+        List<String> campaigns =
+                Stream.concat(winners.stream(), Stream.of(PAUSED, WATCHED)).toList();
         campaigns.forEach(id -> operator.put(campaign(id, "1", "1000000")));
         awaitBids(campaigns, WARM_UP_MILLIS * 3);
+        scheduler.runFor(SETTLING_MILLIS);
+        shard.commitNoticesAt(capacity);
+        Stream.concat(world.ledgers().stream(), world.brokers().stream())
+                .forEach(node -> node.readNoticesAt(READING_SPEED * capacity));
         scheduler.every(0, STEP_MILLIS, this::request);
         load = 0.3;
         scheduler.runFor(WARM_UP_MILLIS);
@@ -94,18 +117,16 @@ final class OverloadScript extends Script implements Observer {
         healRegionWithSpools();
         load = 0;
         scheduler.runUntil(this::isAllSaved, RECOVERY_MILLIS);
-        Totals totals = world.reports(WINNER).today(WINNER).orElseThrow().totals();
-        require(
-                isAllSaved() && totals.wins() == bids && totals.lateWins() == 0,
-                "of %d wins, the books have %s",
-                bids,
-                totals);
+        Totals totals = winners.stream()
+                .map(id -> world.reports(id).today(id).orElseThrow().totals())
+                .reduce(Totals.NONE, Totals::plus);
+        require(isAllSaved() && totals.wins() == bids, "of %d wins, the books have %s", bids, totals);
         tally.add(Figure.BIDS, bids);
         tally.add(Figure.WINS, totals.wins());
     }
 
     private void overload() {
-        load = 3;
+        load = overload;
         scheduler.runFor(RAMP_MILLIS);
         long winsBefore = wins();
         long cutAfterMillis = dice.between(0, OVERLOAD_MILLIS - 10_000);
@@ -120,7 +141,7 @@ final class OverloadScript extends Script implements Observer {
                 "a campaign could bid %d ms after its pause",
                 lastBidOfPausedMillis - cutMillis);
         double share = (wins() - winsBefore) * 1_000.0 / OVERLOAD_MILLIS / capacity;
-        trace("at three times that, it committed %.1f%% of it; %d wins got 503".formatted(100 * share, refused));
+        trace("at %d times that, it committed %.1f%% of it; %d wins got 503".formatted(overload, 100 * share, refused));
         require(share >= 0.9, "under overload the ledger committed %.0f%% of what it can", 100 * share);
     }
 
@@ -157,7 +178,7 @@ final class OverloadScript extends Script implements Observer {
     private void request() {
         long now = scheduler.millis();
         for (long left = Math.round(load * capacity * STEP_MILLIS / 1_000); left > 0; left--) {
-            dice.pick(world.bidders()).bid(WINNER);
+            dice.pick(world.bidders()).bid(dice.pick(winners));
         }
         for (BidderNode bidder : world.bidders()) {
             if (bidder.canBid(PAUSED)) {
@@ -165,7 +186,7 @@ final class OverloadScript extends Script implements Observer {
             }
             if (regionIsCut && bidder.region() == CUT_REGION) {
                 fundedMillis.remove(bidder);
-            } else if (bidder.canBid(WATCHED)) {
+            } else if (hasMoneyInTime ? bidder.canBid(WATCHED) : bidder.hasPermit(0)) {
                 fundedMillis.put(bidder, now);
             }
             long gapMillis = now - fundedMillis.getOrDefault(bidder, now);
@@ -178,8 +199,25 @@ final class OverloadScript extends Script implements Observer {
     public void sent(String campaign, Bid bid, long windowMillis) {
         bids++;
         var win = new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), world.wallMillis());
-        boolean retries = !regionIsCut && bid.number() % 2 == 0;
+        boolean retries = !regionIsCut && mayRetry(bid);
         scheduler.after(dice.between(0, longestNoticeDelayMillis), () -> send(win, retries));
+    }
+
+    /** Only a retry may be late: it is a notice of its own, which can come after a short window and overtake the first. */
+    @Override
+    public void committed(int number, List<Command> entry, List<Result> results, List<WinRow> rows, Books books) {
+        for (WinRow row : rows) {
+            boolean mayBeLate =
+                    mayRetry(row.bid()) && !world.layout().settings().equals(BooksSettings.DEFAULT);
+            require(
+                    mayBeLate || row.recorded().timing() == Timing.IN_WINDOW,
+                    "the timely win of %s counts as late",
+                    row.bid());
+        }
+    }
+
+    private static boolean mayRetry(Bid bid) {
+        return bid.number() % 2 == 0;
     }
 
     private void send(Notice win, boolean retries) {

@@ -108,7 +108,7 @@ public abstract class Node {
         }
     }
 
-    /** From now on its links are read in order, and each notice takes its time. */
+    /** From now on its links are read in order, and each message takes {@link Work its time}. */
     public final void readNoticesAt(long perSecond) {
         nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
     }
@@ -116,9 +116,7 @@ public abstract class Node {
     final void receive(Node from, Message message) {
         if (nanosPerNotice > 0) {
             long nowNanos = world.scheduler().nanos();
-            int notices =
-                    message instanceof Message.Notices batch ? batch.notices().size() : 0;
-            readUntilNanos = Math.max(readUntilNanos, nowNanos) + notices * nanosPerNotice;
+            readUntilNanos = Math.max(readUntilNanos, nowNanos) + Work.nanos(message, nanosPerNotice);
             runAfter((readUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI, () -> onMessage(from, message));
         } else if (isRunning()) {
             onMessage(from, message);

@@ -69,7 +69,7 @@ public final class ShardLog {
         diskMillis = millis;
     }
 
-    /** From now on the replicas work on one entry at a time, and each notice in it takes its time. */
+    /** From now on the replicas work on one entry at a time, and all that it holds takes {@link Work its time}. */
     public void commitNoticesAt(long perSecond) {
         nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
     }
@@ -122,9 +122,12 @@ public final class ShardLog {
         long nowNanos = world.scheduler().nanos();
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
         for (Command command : entry) {
-            if (command instanceof Command.Settle settle) {
-                busyUntilNanos += settle.notices().notices().size() * nanosPerNotice;
-            }
+            busyUntilNanos += switch (command) {
+                case Command.Settle settle -> Work.nanos(settle.notices(), nanosPerNotice);
+                case Command.Renew renew -> Work.nanos(renew.renewal(), nanosPerNotice);
+                case Command.Keep keep -> Work.nanos(keep.claims(), nanosPerNotice);
+                default -> 0;
+            };
         }
         return (busyUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI;
     }

@@ -1,12 +1,13 @@
 package org.tamberlane.simulator.world;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
@@ -32,25 +33,14 @@ public final class VirtualDisk {
 
     private static final long STALL_POLL_MILLIS = 100;
 
-    private static final class Segment {
-        long number;
-        final List<Notice> wins = new ArrayList<>();
-        boolean sealed;
-
-        Segment(long number) {
-            this.number = number;
-        }
-    }
-
     private final BidderNode bidder;
     private final SplittableRandom random;
-    private final Deque<Segment> segments = new ArrayDeque<>();
-    private final Deque<Segment> beingDeleted = new ArrayDeque<>();
-    private List<List<Notice>> beingAppended = List.of();
+    private final NavigableMap<Long, List<Notice>> segments = new TreeMap<>();
+    private final Map<Long, List<Notice>> beingDeleted = new HashMap<>();
+    private Runnable beingAppended = () -> {};
     private Health health = Health.SOUND;
     private long accessMillis = USUAL_ACCESS_MILLIS;
     private int segmentWins = 20;
-    private long newestNumber;
 
     VirtualDisk(BidderNode bidder, SplittableRandom random) {
         this.bidder = bidder;
@@ -59,6 +49,10 @@ public final class VirtualDisk {
 
     public Health health() {
         return health;
+    }
+
+    public boolean isWell() {
+        return health == Health.SOUND && accessMillis == USUAL_ACCESS_MILLIS;
     }
 
     /** {@code millis} is how long an append, a read or a deletion takes. */
@@ -77,77 +71,57 @@ public final class VirtualDisk {
     }
 
     public Stream<Notice> wins() {
-        return segments.stream().flatMap(segment -> segment.wins.stream());
+        return segments.values().stream().flatMap(List::stream);
     }
 
     /** The disk as a new process finds it. */
     SpoolDisk open() {
-        if (health == Health.SOUND && !beingAppended.isEmpty() && random.nextBoolean()) {
-            write(beingAppended);
+        if (health == Health.SOUND && random.nextBoolean()) {
+            beingAppended.run();
         }
-        beingAppended = List.of();
-        while (!beingDeleted.isEmpty()) {
-            segments.addFirst(beingDeleted.removeLast());
-        }
-        newestNumber = SpoolDisk.NO_SEGMENT;
-        for (Segment segment : segments) {
-            segment.sealed = true;
-            segment.number = ++newestNumber;
-        }
-        return new Opened(newestNumber);
+        beingAppended = () -> {};
+        segments.putAll(beingDeleted);
+        beingDeleted.clear();
+        List<List<Notice>> left = List.copyOf(segments.values());
+        segments.clear();
+        left.forEach(wins -> segments.put(segments.size() + 1L, wins));
+        return new Opened(left.size());
     }
 
-    private void write(List<List<Notice>> batches) {
-        Segment last = segments.peekLast();
-        if (last == null || last.sealed || last.wins.size() >= segmentWins) {
-            segments.add(new Segment(++newestNumber));
-        }
-        batches.forEach(segments.getLast().wins::addAll);
+    private void write(long segment, List<List<Notice>> batches) {
+        batches.forEach(segments.computeIfAbsent(segment, _ -> new ArrayList<>())::addAll);
     }
 
     private final class Opened implements SpoolDisk {
-        private final long newestInherited;
+        private final int inherited;
 
-        Opened(long newestInherited) {
-            this.newestInherited = newestInherited;
+        Opened(int inherited) {
+            this.inherited = inherited;
         }
 
         @Override
-        public long newestInherited() {
-            return newestInherited;
+        public int inherited() {
+            return inherited;
         }
 
         @Override
-        public CompletableFuture<Long> append(List<List<Notice>> batches) {
-            beingAppended = batches;
-            var result = new CompletableFuture<Long>();
-            bidder.runAfter(accessMillis, () -> finishAppend(result));
+        public int segmentWins() {
+            return segmentWins;
+        }
+
+        @Override
+        public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
+            beingAppended = () -> write(segment, batches);
+            var result = new CompletableFuture<Void>();
+            bidder.runAfter(accessMillis, () -> finishAppend(segment, batches, result));
             return result;
         }
 
         @Override
-        public CompletableFuture<Optional<SpoolDisk.Segment>> readOldest() {
-            var result = new CompletableFuture<Optional<SpoolDisk.Segment>>();
-            Optional<VirtualDisk.Segment> oldest = Optional.ofNullable(segments.peek());
-            oldest.ifPresent(segment -> segment.sealed = true);
-            bidder.runAfter(accessMillis, () -> {
-                if (health == Health.FAILING) {
-                    result.completeExceptionally(new IOException("the disk is failing"));
-                } else {
-                    result.complete(oldest.map(segment -> new SpoolDisk.Segment(segment.number, segment.wins)));
-                }
-            });
-            return result;
-        }
-
-        @Override
-        public CompletableFuture<List<Notice>> readInherited(long number) {
+        public CompletableFuture<List<Notice>> read(long segment) {
             var result = new CompletableFuture<List<Notice>>();
-            List<Notice> wins = segments.stream()
-                    .filter(segment -> segment.number == number)
-                    .flatMap(segment -> segment.wins.stream())
-                    .toList();
-            bidder.runAfter(wins.isEmpty() ? 0 : accessMillis, () -> {
+            List<Notice> wins = List.copyOf(segments.getOrDefault(segment, List.of()));
+            bidder.runAfter(accessMillis, () -> {
                 if (health == Health.FAILING) {
                     result.completeExceptionally(new IOException("the disk is failing"));
                 } else {
@@ -158,24 +132,26 @@ public final class VirtualDisk {
         }
 
         @Override
-        public void removeOldest() {
-            beingDeleted.add(segments.remove());
-            bidder.runAfter(accessMillis, beingDeleted::remove);
+        public void remove(long segment) {
+            List<Notice> wins = segments.remove(segment);
+            if (wins != null) {
+                beingDeleted.put(segment, wins);
+                bidder.runAfter(accessMillis, () -> beingDeleted.remove(segment));
+            }
         }
 
-        private void finishAppend(CompletableFuture<Long> result) {
+        private void finishAppend(long segment, List<List<Notice>> batches, CompletableFuture<Void> result) {
             if (health == Health.STALLED) {
-                bidder.runAfter(STALL_POLL_MILLIS, () -> finishAppend(result));
+                bidder.runAfter(STALL_POLL_MILLIS, () -> finishAppend(segment, batches, result));
                 return;
             }
-            List<List<Notice>> batches = beingAppended;
-            beingAppended = List.of();
+            beingAppended = () -> {};
             if (health == Health.SOUND) {
-                write(batches);
-                result.complete(newestNumber);
+                write(segment, batches);
+                result.complete(null);
             } else {
                 if (health == Health.FULL && batches.size() > 1) {
-                    write(batches.subList(0, 1));
+                    write(segment, batches.subList(0, 1));
                 }
                 result.completeExceptionally(new IOException("the disk is " + health));
             }

@@ -29,16 +29,16 @@ final class NoticeMutants {
                 new Mutant(
                                 "a win is told to be on disk only if it is",
                                 new Edit(
-                                        "escrow/notice/SpoolWriter",
-                                        "write.saved.complete(failure == null);",
-                                        "write.saved.complete(true);"))
+                                        "escrow/notice/PendingWins",
+                                        "safe ? NoticeOutcome.SPOOLED : NoticeOutcome.UNSAVED",
+                                        "NoticeOutcome.SPOOLED"))
                         .under(Fault.SPOOL_DISK, Fault.CUT_LEDGER, Fault.CRASH),
                 new Mutant(
                                 "a segment stays until its wins have committed",
                                 new Edit(
-                                        "escrow/notice/SpoolForwarder",
-                                        "commit.apply(oldest.get().wins()).thenRun(",
-                                        "commit.apply(oldest.get().wins()); CompletableFuture.completedFuture(null).thenRun("))
+                                        "escrow/notice/PendingWins",
+                                        "Known.IN_FULL && segment.batches.isEmpty() &&",
+                                        "Known.IN_FULL &&"))
                         .under(Fault.CUT_LEDGER, Fault.CRASH),
                 new Mutant(
                                 "a claim keeps money from lapsing",
@@ -68,8 +68,27 @@ final class NoticeMutants {
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",
-                                new Edit("escrow/notice/NoticeWindow", "return (int) size;", "return limits.most;"))
+                                new Edit("escrow/flow/SendWindow", "return (int) size;", "return 200_000;"))
                         .in(Scenario.OVERLOAD),
+                new Mutant(
+                                "reports and claims leave a full log to the wins",
+                                new Edit(
+                                        "books/leader/NoticeBacklog", "entriesBehind == BEHIND_AFTER_ENTRIES", "false"))
+                        .in(Scenario.OVERLOAD),
+                new Mutant(
+                                "a win that the disk has refused is offered to it again",
+                                new Edit(
+                                        "escrow/notice/PendingWins",
+                                        "(!refused || nowNanos - appendedNanos >= RETRY_NANOS)",
+                                        "!refused"))
+                        .under(Fault.SPOOL_DISK, Fault.CUT_LEDGER, Fault.TURN_AWAY_NOTICES),
+                new Mutant(
+                                "only the repeat of a pending win is left out",
+                                new Edit(
+                                        "escrow/notice/PendingWins",
+                                        "bid.thread(), bid.number(), win.kind(), win.costNanoUsd()",
+                                        "0, 0, win.kind(), 0"))
+                        .under(Fault.CUT_LEDGER, Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "bidders bid less while the ledger is behind with wins",
                                 new Edit("escrow/bidder/BidderShard", "wallet.setBidShare(committer.bidShare());", ""))
@@ -90,9 +109,9 @@ final class NoticeMutants {
                 new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(
-                                        "escrow/notice/InheritedSpool",
-                                        "wins.inherit(left.stream().map(asForwarded).toList(),",
-                                        "wins.inherit(List.of(),"))
+                                        "escrow/notice/DueWins",
+                                        "bid.stampMillis() >= unlapsedMillis",
+                                        "fromMillis != 0 && bid.stampMillis() >= unlapsedMillis"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.DRAIN),
                 new Mutant(
                                 "a spooled win goes on record past the horizon",

@@ -139,12 +139,10 @@ public final class Uplink implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         closed = true;
         dialersByBroker.values().forEach(Dialer::close);
-        for (ThreadedSpool spool : spools) {
-            spool.close();
-        }
+        spools.forEach(ThreadedSpool::close);
     }
 
     /** To the broker that holds the first shard's lease, if it is connected. Call it on the links' thread. */

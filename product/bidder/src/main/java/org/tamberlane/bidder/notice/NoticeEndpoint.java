@@ -51,7 +51,7 @@ public final class NoticeEndpoint {
             int ticket = responder.defer();
             committersByShard
                     .get(notice.bid().shard())
-                    .submit(notice, outcome -> answers.give(ticket, count(target, outcome)));
+                    .submit(notice, (given, outcome) -> answers.give(given, count(target, outcome)), ticket);
         } else if (reading instanceof Reading.Settle || reading == Reading.Nothing.TOO_NEW) {
             // This bidder has too few shards in its fleet file, or is too old, and stops as soon as the ledger says so.
             responder.send(count(target, NoticeOutcome.UNSAVED));

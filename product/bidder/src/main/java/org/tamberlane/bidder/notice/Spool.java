@@ -1,18 +1,19 @@
 package org.tamberlane.bidder.notice;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -24,70 +25,44 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Wire;
 
 /**
- * One shard's uncommitted wins, on this bidder's disk, in numbered segment files. One thread appends while another
- * takes segments, and neither waits for the other's disk access.
+ * One shard's uncommitted wins, on this bidder's disk, in a file for each segment. Several threads may use it, each on
+ * another segment, and none waits for another's disk access.
  *
  * <p>A record is a mark that names the format, a length, a CRC-32C, and a {@code Notices} message. The mark lets a
  * reader find the records that follow a damaged one.
  */
-final class Spool implements AutoCloseable {
-    /** A segment's notices, a list for each record. {@code damaged}: it was cut short, or has bytes that are no record. */
-    record Segment(long number, Path file, long length, List<List<Notice>> batches, boolean damaged) {
-        List<Notice> wins() {
-            return batches.stream().flatMap(List::stream).toList();
-        }
-
-        Segment withoutBatches() {
-            return new Segment(number, file, length, List.of(), damaged);
-        }
+final class Spool {
+    private enum Condition {
+        SOUND,
+        /** It was cut short, or has bytes that are no record. */
+        DAMAGED,
+        MISSING
     }
 
-    /** A segment's place in the queue. */
-    private static final class Waiting {
+    private static final class Segment {
         final Path file;
-        /** Counts this process's segments from 1, whatever their files are called. */
-        long number;
+        final AtomicLong length;
+        volatile Condition condition = Condition.SOUND;
 
-        /** How much of the file is to be read. Fixed once it is taken. */
-        long length;
-
-        boolean taken;
-
-        Waiting(Path file) {
+        Segment(Path file, long length) {
             this.file = file;
-        }
-    }
-
-    /** The segment that is being appended to. */
-    private static final class Open {
-        final Waiting segment;
-        final FileChannel channel;
-        long writtenBytes;
-
-        Open(Waiting segment, FileChannel channel) {
-            this.segment = segment;
-            this.channel = channel;
+            this.length = new AtomicLong(length);
         }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final int MARK_VERSION_1 = 0x544E5301;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
-    private static final int SEGMENT_BYTES = 1 << 20;
     private static final String SUFFIX = ".spool";
 
     private final int shard;
     private final Path folder;
-    private final AtomicLong bytes = new AtomicLong();
+    private final int inherited;
 
-    /** Also the lock for itself and its elements, which is never held across a disk access. */
-    private final ArrayDeque<Waiting> segments = new ArrayDeque<>();
+    /** Their numbers count from 1, whatever their files are called. */
+    private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
 
-    private long newestNumber;
-    private long lastFileNumber;
-
-    /** No segment is appended to after a failure, a restart or being taken. */
-    private @Nullable Open open;
+    private long lastInheritedFile;
 
     Spool(int shard, Path dataDir) throws IOException {
         this.shard = shard;
@@ -97,163 +72,96 @@ final class Spool implements AutoCloseable {
             for (Path file : files.sorted().toList()) {
                 String name = file.getFileName().toString();
                 if (name.matches("\\d{18}\\..*")) {
-                    lastFileNumber = Long.parseLong(name.substring(0, 18));
+                    lastInheritedFile = Long.parseLong(name.substring(0, 18));
                 }
                 if (name.endsWith(SUFFIX)) {
-                    publish(new Waiting(file), Files.size(file));
+                    segments.put(segments.size() + 1L, new Segment(file, Files.size(file)));
                 }
             }
         }
+        inherited = segments.size();
+    }
+
+    int inherited() {
+        return inherited;
     }
 
     /** Returns once the batches are on disk. */
-    synchronized void append(List<List<Notice>> batches) throws IOException {
-        for (boolean published = false; !published; ) {
-            Open target = open == null ? startSegment() : open;
-            boolean written = false;
-            try {
-                write(batches, target);
-                written = true;
-            } finally {
-                published = publish(target.segment, target.writtenBytes);
-                if (!written || !published || target.writtenBytes >= SEGMENT_BYTES) {
-                    close();
+    void append(long number, List<List<Notice>> batches) throws IOException {
+        Segment segment = segment(number);
+        try (FileChannel file = FileChannel.open(segment.file, CREATE, APPEND)) {
+            if (file.size() == 0) {
+                sync(folder);
+            }
+            for (List<Notice> batch : batches) {
+                // In the oldest layout, which the build before this one can read after a way back.
+                byte[] payload = Wire.encode(new Message.Notices(shard, 0, batch));
+                ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+                record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
+                record.put(payload).flip();
+                while (record.hasRemaining()) {
+                    segment.length.addAndGet(file.write(record));
                 }
             }
+            file.force(false);
         }
     }
 
-    /** The oldest segment, which stays until it is {@link #release released}. */
-    Optional<Segment> oldest() throws IOException {
-        while (true) {
-            Waiting oldest;
-            synchronized (segments) {
-                oldest = segments.peek();
-                if (oldest == null) {
-                    return Optional.empty();
-                }
-                oldest.taken = true;
-            }
-            // Not exists(), which is also false when the disk fails.
-            if (!Files.notExists(oldest.file)) {
-                return Optional.of(read(oldest.number, oldest.file, oldest.length));
-            }
+    /** The wins of all its sound records, or none if its file has gone. */
+    List<Notice> read(long number) throws IOException {
+        Segment segment = segment(number);
+        ByteBuffer all;
+        try {
+            all = ByteBuffer.wrap(Files.readAllBytes(segment.file));
+        } catch (NoSuchFileException _) {
             LOG.error(
                     "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
-                    oldest.file);
-            release();
-            bytes.addAndGet(-oldest.length);
+                    segment.file);
+            segment.condition = Condition.MISSING;
+            return List.of();
         }
-    }
-
-    /** The wins of a segment to which nothing is being appended, or none if it has been released or has gone. */
-    List<Notice> peek(long number) throws IOException {
-        Optional<Waiting> segment;
-        synchronized (segments) {
-            segment = segments.stream().filter(each -> each.number == number).findFirst();
-        }
-        return segment.isEmpty() || Files.notExists(segment.get().file)
-                ? List.of()
-                : read(number, segment.get().file, segment.get().length).wins();
-    }
-
-    /** The number of the newest segment that has held wins, or 0. */
-    long newestNumber() {
-        synchronized (segments) {
-            return newestNumber;
-        }
-    }
-
-    /** Call once the oldest segment's notices have committed, and then {@link #delete} it. */
-    void release() {
-        synchronized (segments) {
-            segments.remove();
-        }
-    }
-
-    /** A damaged segment is only set aside. */
-    void delete(Segment segment) {
-        try {
-            if (segment.damaged()) {
-                Path aside = Path.of(segment.file() + ".damaged");
-                Files.move(segment.file(), aside);
-                LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
-            } else {
-                Files.deleteIfExists(segment.file());
-            }
-        } catch (IOException e) {
-            LOG.error("Cannot remove {}, whose wins have been forwarded: {}", segment.file(), e.toString());
-        }
-        bytes.addAndGet(-segment.length());
-    }
-
-    long bytes() {
-        return bytes.get();
-    }
-
-    @Override
-    public synchronized void close() throws IOException {
-        Open closing = open;
-        open = null;
-        if (closing != null) {
-            closing.channel.close();
-        }
-    }
-
-    private Open startSegment() throws IOException {
-        Path file = folder.resolve("%018d%s".formatted(++lastFileNumber, SUFFIX));
-        open = new Open(new Waiting(file), FileChannel.open(file, CREATE_NEW, WRITE));
-        return open;
-    }
-
-    private void write(List<List<Notice>> batches, Open target) throws IOException {
-        if (target.writtenBytes == 0) {
-            sync(folder);
-        }
-        for (List<Notice> batch : batches) {
-            byte[] payload = Wire.encode(new Message.Notices(shard, 0, batch));
-            ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-            record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
-            record.put(payload).flip();
-            while (record.hasRemaining()) {
-                target.writtenBytes += target.channel.write(record);
-            }
-        }
-        target.channel.force(false);
-    }
-
-    /** Offers this much of the file. False if it was taken meanwhile, so that the latest records were left out. */
-    private boolean publish(Waiting segment, long length) {
-        synchronized (segments) {
-            if (segment.taken) {
-                return false;
-            }
-            if (!segment.equals(segments.peekLast())) {
-                segment.number = ++newestNumber;
-                segments.add(segment);
-            }
-            bytes.addAndGet(length - segment.length);
-            segment.length = length;
-            return true;
-        }
-    }
-
-    private static Segment read(long number, Path file, long length) throws IOException {
-        ByteBuffer all = ByteBuffer.wrap(Files.readAllBytes(file));
-        all.limit((int) Math.min(all.limit(), length));
-        List<List<Notice>> batches = new ArrayList<>();
-        boolean damaged = all.limit() < length;
+        List<Notice> wins = new ArrayList<>();
+        boolean damaged = all.limit() < segment.length.get();
         for (int at = 0; at < all.limit(); ) {
             byte[] payload = payloadAt(all, at);
             if (payload != null && Wire.decode(payload) instanceof Message.Notices batch) {
-                batches.add(batch.notices());
+                wins.addAll(batch.notices());
                 at += HEADER_BYTES + payload.length;
             } else {
                 damaged = true;
                 at++;
             }
         }
-        return new Segment(number, file, length, batches, damaged);
+        segment.condition = damaged ? Condition.DAMAGED : Condition.SOUND;
+        return wins;
+    }
+
+    /** A damaged segment is only set aside, and a missing one is left alone, as it may have come back. */
+    void remove(long number) {
+        Segment segment = segment(number);
+        try {
+            if (segment.condition == Condition.DAMAGED) {
+                Path aside = Files.move(segment.file, Path.of(segment.file + ".damaged"));
+                LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
+            } else if (segment.condition == Condition.SOUND) {
+                Files.deleteIfExists(segment.file);
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot remove {}, whose wins have been forwarded: {}", segment.file, e.toString());
+        }
+        segments.remove(number);
+    }
+
+    long bytes() {
+        return segments.values().stream()
+                .mapToLong(segment -> segment.length.get())
+                .sum();
+    }
+
+    private Segment segment(long number) {
+        long fileNumber = lastInheritedFile + number - inherited;
+        return segments.computeIfAbsent(
+                number, _ -> new Segment(folder.resolve("%018d%s".formatted(fileNumber, SUFFIX)), 0));
     }
 
     private static byte @Nullable [] payloadAt(ByteBuffer all, int at) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -21,23 +19,19 @@ import org.tamberlane.escrow.notice.SpoolDisk;
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
 
+    /** About a megabyte. */
+    private static final int SEGMENT_WINS = 8_000;
+
     private final Spool spool;
     private final Executor control;
-    private final long newestInherited;
     private final ExecutorService writer = thread("spool-write");
     private final ExecutorService reader = thread("spool-read");
     private final ExecutorService deleter = thread("spool-delete");
-    private volatile Spool.@Nullable Segment lastRead;
     private volatile boolean failing;
 
     public ThreadedSpool(int shard, Path dataDir, Executor control) throws IOException {
-        this(new Spool(shard, dataDir), control);
-    }
-
-    ThreadedSpool(Spool spool, Executor control) {
-        this.spool = spool;
+        spool = new Spool(shard, dataDir);
         this.control = control;
-        newestInherited = spool.newestNumber();
     }
 
     public long bytes() {
@@ -50,17 +44,22 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public long newestInherited() {
-        return newestInherited;
+    public int inherited() {
+        return spool.inherited();
     }
 
     @Override
-    public CompletableFuture<Long> append(List<List<Notice>> batches) {
+    public int segmentWins() {
+        return SEGMENT_WINS;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
         return on(writer, () -> {
             try {
-                spool.append(batches);
+                spool.append(segment, batches);
                 failing = false;
-                return spool.newestNumber();
+                return null;
             } catch (IOException e) {
                 if (!failing) {
                     LOG.error(
@@ -73,12 +72,10 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<Segment>> readOldest() {
+    public CompletableFuture<List<Notice>> read(long segment) {
         return on(reader, () -> {
             try {
-                Optional<Spool.Segment> oldest = spool.oldest();
-                lastRead = oldest.map(Spool.Segment::withoutBatches).orElse(null);
-                return oldest.map(segment -> new Segment(segment.number(), segment.wins()));
+                return spool.read(segment);
             } catch (IOException e) {
                 LOG.error("Cannot forward the notice spool: {}", e.toString());
                 throw new UncheckedIOException(e);
@@ -87,32 +84,18 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<List<Notice>> readInherited(long number) {
-        return on(reader, () -> {
-            try {
-                return spool.peek(number);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+    public void remove(long segment) {
+        deleter.execute(() -> spool.remove(segment));
     }
 
     @Override
-    public void removeOldest() {
-        Spool.Segment spent = Objects.requireNonNull(lastRead);
-        spool.release();
-        deleter.execute(() -> spool.delete(spent));
-    }
-
-    @Override
-    public void close() throws IOException {
+    public void close() {
         writer.shutdownNow();
         reader.shutdownNow();
         deleter.shutdown();
-        spool.close();
     }
 
-    private <T> CompletableFuture<T> on(Executor thread, Supplier<T> access) {
+    private <T extends @Nullable Object> CompletableFuture<T> on(Executor thread, Supplier<T> access) {
         return CompletableFuture.supplyAsync(access, thread).whenCompleteAsync((_, _) -> {}, control);
     }
 

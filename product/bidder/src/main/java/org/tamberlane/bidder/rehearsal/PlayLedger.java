@@ -3,7 +3,6 @@ package org.tamberlane.bidder.rehearsal;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,28 +52,26 @@ final class PlayLedger {
     /** Receipts come in the same step, so the committer never needs its spool. */
     private static final class NoDisk implements SpoolDisk {
         @Override
-        public long newestInherited() {
-            return NO_SEGMENT;
+        public int inherited() {
+            return 0;
         }
 
         @Override
-        public CompletableFuture<Long> append(List<List<Notice>> batches) {
+        public int segmentWins() {
+            return 1;
+        }
+
+        @Override
+        public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
             return CompletableFuture.failedFuture(new UnsupportedOperationException());
         }
 
         @Override
-        public CompletableFuture<Optional<Segment>> readOldest() {
-            return CompletableFuture.completedFuture(Optional.empty());
+        public CompletableFuture<List<Notice>> read(long segment) {
+            return CompletableFuture.failedFuture(new UnsupportedOperationException());
         }
 
         @Override
-        public CompletableFuture<List<Notice>> readInherited(long number) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-
-        @Override
-        public void removeOldest() {
-            throw new UnsupportedOperationException();
-        }
+        public void remove(long segment) {}
     }
 }

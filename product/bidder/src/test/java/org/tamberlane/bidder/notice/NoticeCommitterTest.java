@@ -43,15 +43,13 @@ class NoticeCommitterTest {
     private final List<Message.Claims> claims = new ArrayList<>();
     private BlockingQueue<Runnable> controlTasks;
     private long nowNanos;
-    private Spool files;
     private ThreadedSpool spool;
     private NoticeCommitter committer;
 
     @BeforeEach
     void open() throws IOException {
         controlTasks = new LinkedBlockingQueue<>();
-        files = new Spool(0, dataDir);
-        spool = new ThreadedSpool(files, controlTasks::add);
+        spool = new ThreadedSpool(0, dataDir, controlTasks::add);
         committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
     }
 
@@ -100,7 +98,6 @@ class NoticeCommitterTest {
         close();
         open();
         tick("a", 0, 0);
-        controlTasks.take().run();
         controlTasks.take().run();
         tick("a", 1, 3600 * SECOND);
         assertThat(claims.getLast().taker())
@@ -230,7 +227,6 @@ class NoticeCommitterTest {
         open();
         tick("a", 100, 0);
         controlTasks.take().run();
-        controlTasks.take().run();
         tick("a", 200, 2 * SECOND);
         assertThat(claims).isEmpty();
     }
@@ -241,8 +237,6 @@ class NoticeCommitterTest {
         tick("a", 100, 0);
         tick("a", 200, NoticeCommitter.PATIENCE_NANOS);
         assertThat(await(won)).isEqualTo(NoticeOutcome.SPOOLED);
-        tick("a", 200, NoticeCommitter.PATIENCE_NANOS);
-        controlTasks.take().run();
         tick("a", 300, 60 * SECOND);
         assertThat(claims.getLast().isEmpty()).isFalse();
 
@@ -259,24 +253,33 @@ class NoticeCommitterTest {
     }
 
     @Test
-    void aStalledWriteCountsAsRefusedAndStillLandsIfTheDiskRecovers() throws Exception {
+    void aStalledWriteCountsAsRefusedAndItsWinsAreForwardedMeanwhile() {
         CompletableFuture<NoticeOutcome> won = submit(win(1));
-        Spool stalled = files;
-        synchronized (stalled) { // As if an earlier write had not returned.
-            tick("a", 0, 0);
-            tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
-            tick("a", 0, NoticeCommitter.PATIENCE_NANOS + 5 * SECOND);
-            assertThat(won).isCompletedWithValue(NoticeOutcome.UNSAVED);
-        }
-        controlTasks.take().run();
-        tick("a", 0, 8 * SECOND);
-        controlTasks.take().run();
-        sent.clear();
-        tick("a", 0, 8 * SECOND);
+        tick("a", 0, 0);
+        // The write's result is never run.
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
+        assertThat(won).isNotDone();
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS + 5 * SECOND);
 
-        assertThat(sent).hasSize(1);
+        assertThat(won).isCompletedWithValue(NoticeOutcome.UNSAVED);
         assertThat(lastForwarded()).containsExactly(win(1));
-        assertThat(spool.bytes()).isPositive();
+        acknowledge(Receipt.SAVED);
+        assertThat(committer.noticesInMemory()).isZero();
+    }
+
+    @Test
+    void aWinThatTheDiskRefusedIsWrittenOnceItIsSound() throws Exception {
+        Files.delete(dataDir.resolve("notices-0"));
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        tick("a", 0, 0);
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
+        assertThat(await(won)).isEqualTo(NoticeOutcome.UNSAVED);
+
+        Files.createDirectory(dataDir.resolve("notices-0"));
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS + SECOND);
+        controlTasks.take().run();
+
+        assertThat(new Spool(0, dataDir).read(1)).extracting(Notice::bid).containsExactly(win(1).bid());
     }
 
     private void tick(String broker, long stampMillis, long atNanos) {
@@ -309,7 +312,7 @@ class NoticeCommitterTest {
 
     private CompletableFuture<NoticeOutcome> submit(Notice notice) {
         var outcome = new CompletableFuture<NoticeOutcome>();
-        committer.submit(notice, outcome::complete);
+        committer.submit(notice, (_, given) -> outcome.complete(given), 0);
         return outcome;
     }
 

@@ -75,11 +75,10 @@ class ReleasedFormatsTest {
         Bid priced = bidOf346d2d1(36, 4_039_286_485_518L);
         Bid unpriced = bidOf346d2d1(37, 4_039_286_485_520L);
 
-        assertThat(batchesIn(SPOOL_FILE_OF_346D2D1, 0, dataDir))
+        assertThat(winsIn(SPOOL_FILE_OF_346D2D1, 0, dataDir))
                 .containsExactly(
-                        List.of(new Notice(Notice.Kind.WIN, priced, 17_500_000, 4_039_286_488_732L, custody)),
-                        List.of(new Notice(
-                                Notice.Kind.UNPRICED_WIN, unpriced, 100_000_000, 4_039_286_491_255L, custody)));
+                        new Notice(Notice.Kind.WIN, priced, 17_500_000, 4_039_286_488_732L, custody),
+                        new Notice(Notice.Kind.UNPRICED_WIN, unpriced, 100_000_000, 4_039_286_491_255L, custody));
     }
 
     @Test
@@ -94,22 +93,22 @@ class ReleasedFormatsTest {
 
     @Test
     void theFirstReleasesSpoolIsReadWhole(@TempDir Path dataDir) throws IOException {
-        assertThat(batchesIn(SPOOL_FILE, 1, dataDir))
+        assertThat(winsIn(SPOOL_FILE, 1, dataDir))
                 .containsExactly(
-                        List.of(new Notice(Notice.Kind.WIN, BID, 1_750_000, 1_799_116_000_456L)),
-                        List.of(new Notice(Notice.Kind.UNPRICED_WIN, BID, 2_500_000, 1_799_116_000_789L)));
+                        new Notice(Notice.Kind.WIN, BID, 1_750_000, 1_799_116_000_456L),
+                        new Notice(Notice.Kind.UNPRICED_WIN, BID, 2_500_000, 1_799_116_000_789L));
     }
 
-    private static List<List<Notice>> batchesIn(String spoolFile, int shard, Path dataDir) throws IOException {
+    private static List<Notice> winsIn(String spoolFile, int shard, Path dataDir) throws IOException {
         Path folder = Files.createDirectories(dataDir.resolve("notices-" + shard));
         Files.write(
                 folder.resolve("000000000000000001.spool"),
                 Base64.getMimeDecoder().decode(spoolFile));
-        try (var spool = new Spool(shard, dataDir)) {
-            Spool.Segment segment = spool.oldest().orElseThrow();
-            assertThat(segment.damaged()).isFalse();
-            return segment.batches();
-        }
+        var spool = new Spool(shard, dataDir);
+        List<Notice> wins = spool.read(1);
+        spool.remove(1);
+        assertThat(folder).as("nothing is set aside as damaged").isEmptyDirectory();
+        return wins;
     }
 
     private static Bid bidOf346d2d1(long number, long timeMillis) {

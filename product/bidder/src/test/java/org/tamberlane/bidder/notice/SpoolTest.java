@@ -11,91 +11,101 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.escrow.message.Notice;
 
 class SpoolTest {
     @TempDir
     Path dataDir;
 
     @Test
-    void keepsWhatIsAppendedWhileASegmentIsForwarded() throws IOException {
-        try (var spool = new Spool(0, dataDir)) {
-            spool.append(List.of(List.of(win(1))));
-            Spool.Segment first = spool.oldest().orElseThrow();
-            spool.append(List.of(List.of(win(2))));
-            spool.release();
-            spool.delete(first);
+    void segmentsAreAppendedToReadAndRemovedInAnyOrder() throws IOException {
+        var spool = new Spool(0, dataDir);
+        spool.append(1, List.of(List.of(win(1))));
+        spool.append(2, List.of(List.of(win(3))));
+        spool.append(1, List.of(List.of(win(2))));
 
-            Spool.Segment second = spool.oldest().orElseThrow();
-            assertThat(second.batches()).containsExactly(List.of(win(2)));
-            spool.release();
-            spool.delete(second);
-            assertThat(spool.oldest()).isEmpty();
-            assertThat(spool.bytes()).isZero();
-        }
+        assertThat(spool.read(2)).containsExactly(win(3));
+        spool.remove(2);
+        assertThat(spool.read(1)).containsExactly(win(1), win(2));
+        spool.remove(1);
+
+        assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
+        assertThat(spool.bytes()).isZero();
+    }
+
+    @Test
+    void aNewSegmentComesAfterThoseThatWereInherited() throws IOException {
+        var first = new Spool(0, dataDir);
+        first.append(7, List.of(List.of(win(1))));
+        new Spool(0, dataDir).append(2, List.of(List.of(win(2))));
+
+        var third = new Spool(0, dataDir);
+
+        assertThat(third.inherited()).isEqualTo(2);
+        assertThat(List.of(third.read(1), third.read(2))).containsExactly(List.of(win(1)), List.of(win(2)));
     }
 
     @Test
     void damageToOneRecordCostsNoOther() throws IOException {
-        Path file;
-        try (var spool = new Spool(0, dataDir)) {
-            spool.append(List.of(List.of(win(1)), List.of(win(2)), List.of(win(3))));
-            file = spool.oldest().orElseThrow().file();
-        }
-        byte[] sound = Files.readAllBytes(file);
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1)), List.of(win(2)), List.of(win(3))));
+        byte[] sound = Files.readAllBytes(file());
         int record = sound.length / 3;
+
         for (int at = record; at < 2 * record; at++) {
             byte[] flipped = sound.clone();
             flipped[at] ^= 0x10;
-            assertThat(reopen(file, flipped).batches()).containsExactly(List.of(win(1)), List.of(win(3)));
-            assertThat(reopen(file, Arrays.copyOf(sound, at)).batches()).containsExactly(List.of(win(1)));
+            assertThat(reopen(flipped)).containsExactly(win(1), win(3));
+            assertThat(reopen(Arrays.copyOf(sound, at))).containsExactly(win(1));
         }
-        try (var spool = new Spool(0, dataDir)) {
-            spool.delete(spool.oldest().orElseThrow());
-            assertThat(Path.of(file + ".damaged")).exists();
-        }
+
+        var spool = new Spool(0, dataDir);
+        spool.read(1);
+        spool.remove(1);
+        assertThat(Path.of(file() + ".damaged")).exists();
     }
 
     @Test
     void aSegmentWhoseFileCannotBeLookedAtIsNeitherEmptyNorLost() throws IOException {
         Path folder = dataDir.resolve("notices-0");
         Path away = dataDir.resolve("away");
-        try (var spool = new Spool(0, dataDir)) {
-            spool.append(List.of(List.of(win(1))));
-            Files.move(folder, away);
-            Files.createSymbolicLink(folder, folder); // Each look-up fails, as on a failing disk.
-            spool.append(List.of(List.of(win(2))));
-            assertThatThrownBy(spool::oldest).isInstanceOf(IOException.class);
+        var spool = new Spool(0, dataDir);
+        spool.append(1, List.of(List.of(win(1))));
+        Files.move(folder, away);
+        Files.createSymbolicLink(folder, folder); // Each look-up fails, as on a failing disk.
+        assertThatThrownBy(() -> spool.append(1, List.of(List.of(win(2))))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> spool.read(1)).isInstanceOf(IOException.class);
 
-            Files.delete(folder);
-            Files.move(away, folder);
-            assertThat(spool.oldest().orElseThrow().batches()).containsExactly(List.of(win(1)), List.of(win(2)));
-        }
+        Files.delete(folder);
+        Files.move(away, folder);
+
+        assertThat(spool.read(1)).containsExactly(win(1));
     }
 
     @Test
     void aSegmentThatIsMovedAwayIsPassedOverAndOneThatShrinksIsDamaged() throws IOException {
-        Path file = dataDir.resolve("notices-0/000000000000000001.spool");
         Path away = dataDir.resolve("away");
-        try (var spool = new Spool(0, dataDir)) {
-            spool.append(List.of(List.of(win(1)), List.of(win(2))));
-            Files.move(file, away);
-            assertThat(spool.oldest()).isEmpty();
-            assertThat(spool.bytes()).isZero();
-            Files.move(away, file);
-        }
-        try (var spool = new Spool(0, dataDir)) {
-            byte[] whole = Files.readAllBytes(file);
-            Files.write(file, Arrays.copyOf(whole, whole.length / 2));
-            Spool.Segment segment = spool.oldest().orElseThrow();
-            assertThat(segment.batches()).containsExactly(List.of(win(1)));
-            assertThat(segment.damaged()).isTrue();
-        }
+        var spool = new Spool(0, dataDir);
+        spool.append(1, List.of(List.of(win(1)), List.of(win(2))));
+        Files.move(file(), away);
+        assertThat(spool.read(1)).isEmpty();
+        Files.move(away, file());
+        spool.remove(1);
+        assertThat(spool.bytes()).isZero();
+
+        spool = new Spool(0, dataDir);
+        byte[] whole = Files.readAllBytes(file());
+        Files.write(file(), Arrays.copyOf(whole, whole.length / 2));
+        assertThat(spool.read(1)).containsExactly(win(1));
+        spool.remove(1);
+        assertThat(Path.of(file() + ".damaged")).exists();
     }
 
-    private Spool.Segment reopen(Path file, byte[] content) throws IOException {
-        Files.write(file, content);
-        try (var spool = new Spool(0, dataDir)) {
-            return spool.oldest().orElseThrow();
-        }
+    private Path file() {
+        return dataDir.resolve("notices-0/000000000000000001.spool");
+    }
+
+    private List<Notice> reopen(byte[] content) throws IOException {
+        Files.write(file(), content);
+        return new Spool(0, dataDir).read(1);
     }
 }

@@ -24,7 +24,6 @@ final class Backlog {
     private static final int MOST_OPENS = 1_000;
     private static final int MOST_TAKERS = 2_000;
     private static final int REPORTS_PER_ENTRY = 10_000;
-    private static final int CLAIMS_PER_ENTRY = 10_000;
 
     private final List<Command.OpenLease> opens = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
@@ -32,6 +31,9 @@ final class Backlog {
     private final List<Command.CountBids> counts = new ArrayList<>();
     private final LongLinkedOpenHashSet latestCountIds = new LongLinkedOpenHashSet();
     final NoticeBacklog notices;
+
+    /** How many notices may go before the next claims, which so take half of a full log at most. */
+    private int noticesFirst;
 
     Backlog(ShardState state) {
         notices = new NoticeBacklog(state);
@@ -77,22 +79,29 @@ final class Backlog {
         return notices.hasWins() || !renewalByLease.isEmpty();
     }
 
-    /** Moves one entry's worth to a list. Notices come first, so that the money they free can be granted. */
-    void drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<Command.Renew> addGrants) {
+    /**
+     * Moves one entry's worth to a list, and returns how much of the window that takes. Notices come before renewals, so that
+     * the money they free can be granted. Renewals never wait for the window: brokers size their reports by their own.
+     */
+    int drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<Command.Renew> addGrants) {
         entry.addAll(opens);
         opens.clear();
         entry.addAll(counts);
         counts.clear();
-        for (int taken = 0; taken < CLAIMS_PER_ENTRY && !claimsByTaker.isEmpty(); ) {
+        int claimed = 0;
+        boolean claimsTurn = noticesFirst == 0 || !notices.hasWins();
+        while (claimsTurn && claimed < flow.winRoom() && !claimsByTaker.isEmpty()) {
             Claims claims = claimsByTaker.pollFirstEntry().getValue();
             entry.add(new Command.Keep(claims));
-            taken += claims.size();
+            claimed += claims.size();
         }
-        notices.drainTo(entry, flow.winRoom(), flow.lossRoom());
+        int settled = notices.drainTo(entry, flow.winRoom() - claimed, flow.lossRoom() - claimed);
+        noticesFirst = Math.max(0, (claimsTurn ? claimed : noticesFirst) - settled);
         for (int taken = 0; taken < REPORTS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
             Command.Renew renew = addGrants.apply(renewalByLease.removeFirst());
             entry.add(renew);
             taken += renew.renewal().reports().size();
         }
+        return claimed + settled;
     }
 }

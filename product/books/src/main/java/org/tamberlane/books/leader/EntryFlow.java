@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.notice.NoticeWindow;
 
 /**
  * Decides when a leader's next entry is due, and how many notices it may hold. An entry costs the replicas as much CPU
@@ -22,9 +22,6 @@ final class EntryFlow {
     /** Half a second's worth, or more. Past it, messages wait in the backlog, where renewals go first. */
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
-    /** More would only queue in the log, where the renewals and edits behind them could not get past. */
-    private static final NoticeWindow.Limits WINDOW = new NoticeWindow.Limits(2_000, 15_000, 200_000, 250);
-
     /** Several entries share the window, so that the replicas work on one while the next is on its way. */
     private static final int ENTRIES_PER_WINDOW = 8;
 
@@ -38,7 +35,10 @@ final class EntryFlow {
     private record Entry(int notices, int noticesInFlight, long proposedNanos) {}
 
     private final long electedNanos;
-    private final NoticeWindow window = new NoticeWindow(WINDOW);
+
+    /** More would only queue in the log, where the renewals and edits behind them could not get past. */
+    private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
+
     private final Deque<Entry> inFlight = new ArrayDeque<>();
     private final List<Entry> completed = new ArrayList<>();
     private int noticesInFlight;
@@ -65,6 +65,11 @@ final class EntryFlow {
         long usualGapNanos = winsWaiting >= WINS_WORTH_AN_ENTRY ? BUSY_GAP_NANOS : LONGEST_GAP_NANOS;
         return inFlight.size() < MOST_ENTRIES_IN_FLIGHT
                 && nowNanos - lastEntryNanos >= (leftWork || isNew(nowNanos) ? SHORTEST_GAP_NANOS : usualGapNanos);
+    }
+
+    /** How long an entry takes to commit when the log has no queue. */
+    int usualMillis() {
+        return window.usualMillis();
     }
 
     /** How many wins the next entry may take. */
@@ -106,7 +111,7 @@ final class EntryFlow {
     private int room(int mostInFlight) {
         // An entry after a longer gap takes the shares of those that could have come meanwhile.
         long gaps = Math.clamp((tickedNanos - lastEntryNanos) / SHORTEST_GAP_NANOS, 1, ENTRIES_PER_WINDOW);
-        int share = (int) (gaps * window.size() / ENTRIES_PER_WINDOW);
+        int share = (int) Math.ceilDiv(gaps * window.size(), ENTRIES_PER_WINDOW);
         return Math.min(mostInFlight - noticesInFlight, Math.min(share, MOST_NOTICES_PER_ENTRY));
     }
 

@@ -18,7 +18,7 @@ import org.tamberlane.escrow.message.Receipt;
 final class KnownRepeats {
     static final KnownRepeats NONE = new KnownRepeats(new BitSet());
 
-    /** Most batches have none to speak of, so a few of their wins are tried first. */
+    /** Most batches of new wins have none to speak of, so a few of their wins are tried first. */
     private static final int SAMPLES = 4;
 
     private final BitSet places;
@@ -27,16 +27,17 @@ final class KnownRepeats {
         this.places = places;
     }
 
-    /** Never the first win, so that each batch takes its turn in the log and its receipts tell how long that is. */
+    /** A batch of nothing else is logged empty, so that it takes its turn and its receipts tell how long that is. */
     static KnownRepeats in(Notices batch, ShardState state) {
         List<Notice> wins = batch.notices();
         int stride = Math.ceilDiv(wins.size(), SAMPLES);
-        if (IntStream.iterate(wins.size() - 1, place -> place > 0, place -> place - stride)
-                .noneMatch(place -> state.isMereRepeat(wins.get(place)))) {
+        if (!batch.isForwarded()
+                && IntStream.iterate(wins.size() - 1, place -> place >= 0, place -> place - stride)
+                        .noneMatch(place -> state.isMereRepeat(wins.get(place)))) {
             return NONE;
         }
         var places = new BitSet();
-        IntStream.range(1, wins.size())
+        IntStream.range(0, wins.size())
                 .filter(place -> state.isMereRepeat(wins.get(place)))
                 .forEach(places::set);
         return new KnownRepeats(places);

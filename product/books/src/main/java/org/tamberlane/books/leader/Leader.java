@@ -131,9 +131,9 @@ public final class Leader {
             offerNewerZones(entry);
         }
         entry.addAll(pacer.review(state));
-        backlog.drainTo(entry, flow, this::withGrants);
+        int items = backlog.drainTo(entry, flow, this::withGrants);
         if (!entry.isEmpty()) {
-            proposed(entry, nowNanos);
+            proposed(entry, items, nowNanos);
         }
         return entry;
     }
@@ -145,7 +145,7 @@ public final class Leader {
                 outbox.send(
                         answer.peer(),
                         answer.message() instanceof Message.Receipts receipts
-                                ? backlog.notices.complete(answer.peer(), receipts)
+                                ? backlog.notices.complete(answer.peer(), receipts, flow.usualMillis())
                                 : answer.message());
             }
         }
@@ -157,17 +157,15 @@ public final class Leader {
         completed();
     }
 
-    private void proposed(List<Command> entry, long nowNanos) {
+    private void proposed(List<Command> entry, int items, long nowNanos) {
         List<BatchId> batches = new ArrayList<>();
-        int notices = 0;
         for (Command command : entry) {
             if (command instanceof Command.Settle batch) {
                 batches.add(new BatchId(batch));
-                notices += batch.notices().notices().size();
             }
         }
         batchesByEntryInFlight.add(batches);
-        flow.proposed(notices, backlog.hasWinsOrRenewals(), nowNanos);
+        flow.proposed(items, backlog.hasWinsOrRenewals(), nowNanos);
     }
 
     private void completed() {

@@ -20,24 +20,22 @@ final class NeededClaims {
     private final ShardState state;
 
     /**
-     * The stamp of each taker's latest withdrawal. The books forget a taker that withdraws, and a broker that it has left
-     * goes on repeating its older claims.
+     * The stamp of each taker's latest claims in this term. Their repeats come before the books have them. And the books forget a
+     * taker that withdraws, while a broker that it has left goes on repeating its older claims.
      */
-    private final SequencedMap<Long, Long> withdrawnByTaker = new LinkedHashMap<>();
+    private final SequencedMap<Long, Long> latestByTaker = new LinkedHashMap<>();
 
     NeededClaims(ShardState state) {
         this.state = state;
     }
 
     Optional<Claims> of(Claims claims) {
-        if (!state.isNews(claims) || claims.stampMillis() < withdrawnByTaker.getOrDefault(claims.taker(), 0L)) {
+        if (!state.isNews(claims) || claims.stampMillis() <= latestByTaker.getOrDefault(claims.taker(), -1L)) {
             return Optional.empty();
         }
-        if (claims.isEmpty()) {
-            withdrawnByTaker.putLast(claims.taker(), claims.stampMillis());
-            if (withdrawnByTaker.size() > MOST_TAKERS) {
-                withdrawnByTaker.pollFirstEntry();
-            }
+        latestByTaker.putLast(claims.taker(), claims.stampMillis());
+        if (latestByTaker.size() > MOST_TAKERS) {
+            latestByTaker.pollFirstEntry();
         }
         return Optional.of(cutDown(claims));
     }

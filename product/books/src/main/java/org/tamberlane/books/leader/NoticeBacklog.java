@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.notice.NoticeLane;
@@ -23,6 +22,9 @@ final class NoticeBacklog {
     /** Spools hold their wins' money, so they get one part in this many even while other wins are waiting. */
     private static final int FORWARDED_SHARE = 8;
 
+    /** They come every 20 ms then. */
+    private static final int BEHIND_AFTER_ENTRIES = 10;
+
     record BatchId(String peer, long number) {
         BatchId(Command.Settle batch) {
             this(batch.peer(), batch.notices().batch());
@@ -37,6 +39,9 @@ final class NoticeBacklog {
 
     /** How many other wins may go before the next forwarded ones. */
     private int winsFirst;
+
+    /** How many entries in a row have left new wins behind. */
+    private int entriesBehind;
 
     NoticeBacklog(ShardState state) {
         this.state = state;
@@ -57,9 +62,16 @@ final class NoticeBacklog {
     }
 
     /** The receipts for a batch as it came, from those for what was logged of it. */
-    Receipts complete(String peer, Receipts logged) {
-        return held.getOrDefault(new BatchId(peer, logged.batch()), KnownRepeats.NONE)
+    Receipts complete(String peer, Receipts logged, int usualMillis) {
+        Receipts all = held.getOrDefault(new BatchId(peer, logged.batch()), KnownRepeats.NONE)
                 .addTo(logged);
+        return new Receipts(
+                all.shard(),
+                all.batch(),
+                all.receipts(),
+                all.repeats(),
+                entriesBehind == BEHIND_AFTER_ENTRIES,
+                usualMillis);
     }
 
     /** The entry with these batches has been applied or has failed. */
@@ -75,32 +87,40 @@ final class NoticeBacklog {
         return !hasWins() && losses.isEmpty();
     }
 
-    /** Moves batches to an entry until it has {@code room} notices, or for losses {@code lossRoom}. */
-    void drainTo(List<Command> entry, int room, int lossRoom) {
+    /** Moves batches to an entry until it has {@code room} notices, or for losses {@code lossRoom}, and returns how many. */
+    int drainTo(List<Command> entry, int room, int lossRoom) {
         long bytes = 0;
-        for (int taken = 0; taken < (hasWins() ? room : lossRoom) && !isEmpty(); ) {
+        int taken = 0;
+        while (taken < (hasWins() ? room : lossRoom) && !isEmpty()) {
             boolean spoolsTurn = !forwarded.isEmpty() && (wins.isEmpty() || winsFirst == 0);
             NoticeQueue<Command.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
             bytes += MessageLimits.bytesOf(queue.element().notices());
             if (bytes > MessageLimits.BROKERS_NOTICES_BYTES) {
-                return;
+                break;
             }
-            Command.Settle batch = queue.remove();
+            Command.Settle batch = withoutRepeats(queue.remove());
             int size = batch.notices().notices().size();
             winsFirst = spoolsTurn ? (FORWARDED_SHARE - 1) * size : Math.max(0, winsFirst - size);
             entry.add(batch);
             taken += size;
         }
+        entriesBehind = wins.isEmpty() ? 0 : Math.min(entriesBehind + 1, BEHIND_AFTER_ENTRIES);
+        return taken;
+    }
+
+    /** As late as can be, when the books have the most. The parts of the {@link OverdueWins} go as they are. */
+    private Command.Settle withoutRepeats(Command.Settle batch) {
+        KnownRepeats repeats =
+                held.computeIfPresent(new BatchId(batch), (_, _) -> KnownRepeats.in(batch.notices(), state));
+        return repeats == null ? batch : new Command.Settle(batch.peer(), repeats.leaveOutOf(batch.notices()));
     }
 
     private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
         if (!batch.notices().notices().isEmpty()
                 && queue.notices() < mostNotices
                 && !held.containsKey(new BatchId(batch))) {
-            KnownRepeats repeats = KnownRepeats.in(batch.notices(), state);
-            held.put(new BatchId(batch), repeats);
-            Notices rest = repeats.leaveOutOf(batch.notices());
-            queue.add(rest, new Command.Settle(batch.peer(), rest));
+            held.put(new BatchId(batch), KnownRepeats.NONE);
+            queue.add(batch.notices(), batch);
         }
     }
 }

@@ -85,7 +85,11 @@ final class OverdueWins {
     }
 
     boolean concerns(Notices batch) {
-        long beforeMillis = state.timeline().oldestStampMillis() + CONCERN_MILLIS;
+        long horizonMillis = state.timeline().settings().horizonMillis();
+        long oldestMillis = state.timeline().oldestStampMillis();
+        // In young books the horizon has yet to reach the first stamp.
+        long beforeMillis = CONCERN_MILLIS
+                + (oldestMillis > 0 ? oldestMillis : state.timeline().ledgerMillis() - horizonMillis);
         return batch.isForwarded()
                 && batch.notices().stream().anyMatch(win -> win.bid().stampMillis() < beforeMillis);
     }

@@ -1,13 +1,12 @@
 package org.tamberlane.escrow.broker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
@@ -15,19 +14,13 @@ import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 import org.tamberlane.escrow.notice.NoticeSender;
-import org.tamberlane.escrow.notice.NoticeWindow;
 
 /**
  * Merges one lane of the bidders' batches for the leader, and splits the receipts again. What the window has no room for
  * waits here. It may drop any batch, as a bidder repeats a win until it has a receipt.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
 final class NoticeRelay {
-    /**
-     * The first is little enough for a fresh link to carry ahead of a renewal. The wait is longer than the leader allows in
-     * its log, so that the leader always has the next batch.
-     */
-    private static final NoticeWindow.Limits WINDOW = new NoticeWindow.Limits(500, 4_000, 80_000, 450);
+    private static final int BATCHES_PER_WINDOW = 4;
 
     /**
      * @param batch notices leave as soon as there are this many
@@ -41,14 +34,11 @@ final class NoticeRelay {
 
     private record Part(Id id, List<Notice> notices, long arrivedNanos) {}
 
-    private record Merged(CompletableFuture<Receipts> receipts, long sentNanos) {}
-
     private final int shard;
     private final Rules rules;
     private final Outbox toBidders;
-    private final NoticeSender sender;
+    private final NoticeSender<List<Part>> sender;
     private final NoticeQueue<Part> waiting = new NoticeQueue<>();
-    private final ArrayDeque<Merged> underWay = new ArrayDeque<>();
 
     /** Of the batches that are waiting or under way, whose repeats would only lengthen the queue. */
     private final Set<Id> held = new HashSet<>();
@@ -59,7 +49,7 @@ final class NoticeRelay {
     NoticeRelay(int shard, NoticeLane lane, Outbox toLedger, Outbox toBidders, long firstBatch, long nowNanos) {
         this.shard = shard;
         this.toBidders = toBidders;
-        sender = new NoticeSender(shard, toLedger, WINDOW, firstBatch - 1, nowNanos);
+        sender = new NoticeSender<>(shard, toLedger, SendWindow.Step.BROKER_TO_LEADER, firstBatch, nowNanos);
         rules = switch (lane) {
             case WINS -> new Rules(64, 0, 200_000, 7_000);
             // One may wait for a search of the win log, and the leader knows its repeat by its wins.
@@ -77,12 +67,11 @@ final class NoticeRelay {
     }
 
     void tick(long nowNanos) {
-        while (!underWay.isEmpty()
-                && (underWay.element().receipts.isDone() || isStale(underWay.element().sentNanos, nowNanos))) {
-            underWay.remove().receipts.cancel(false);
+        for (List<Part> stale = sender.forgetStale(nowNanos); stale != null; stale = sender.forgetStale(nowNanos)) {
+            stale.forEach(part -> held.remove(part.id));
         }
         if (leader != null) {
-            sender.tick(leader, nowNanos);
+            sender.repeat(leader, nowNanos);
         }
         boolean due = !waiting.isEmpty()
                 && nowNanos - waiting.element().arrivedNanos >= rules.waitMillis * Terms.NANOS_PER_MILLI;
@@ -97,20 +86,28 @@ final class NoticeRelay {
     /** The same, when what is unanswered may have been lost. */
     void follow(String replica, long nowNanos) {
         sendTo(replica);
-        sender.repeatAll();
+        sender.assumeLost();
         tick(nowNanos);
     }
 
     void deliver(Receipts receipts, long nowNanos) {
-        sender.receive(receipts, nowNanos);
-        send(rules.batch, nowNanos);
+        List<Part> parts = sender.receive(receipts, nowNanos);
+        if (parts != null) {
+            answer(parts, receipts);
+            send(rules.batch, nowNanos);
+        }
+    }
+
+    int perSecondIfBehind(long nowNanos) {
+        return sender.perSecondIfBehind(nowNanos);
     }
 
     private void send(int least, long nowNanos) {
         while (leader != null && waiting.notices() >= least && sender.hasRoom()) {
             List<Part> parts = new ArrayList<>();
             List<Notice> notices = new ArrayList<>();
-            while (notices.size() < rules.batch && !waiting.isEmpty()) {
+            int enough = Math.min(rules.batch, Math.ceilDiv(sender.window().size(), BATCHES_PER_WINDOW));
+            while (notices.size() < enough && !waiting.isEmpty()) {
                 Part part = waiting.remove();
                 if (isStale(part.arrivedNanos, nowNanos)) {
                     held.remove(part.id);
@@ -120,27 +117,28 @@ final class NoticeRelay {
                 }
             }
             if (!parts.isEmpty()) {
-                CompletableFuture<Receipts> receipts = sender.carry(notices, nowNanos);
-                receipts.whenComplete((given, _) -> answer(parts, given));
-                underWay.add(new Merged(receipts, nowNanos));
-                sender.send(leader, nowNanos);
+                sender.send(notices, parts, leader, nowNanos);
             }
         }
     }
 
-    private void answer(List<Part> parts, @Nullable Receipts given) {
+    private void answer(List<Part> parts, Receipts given) {
         int start = 0;
         for (Part part : parts) {
             held.remove(part.id);
-            if (given != null) {
-                int size = part.notices.size();
-                int repeats =
-                        (int) ((long) given.repeats() * size / given.receipts().size());
-                toBidders.send(
-                        part.id.bidder,
-                        new Receipts(shard, part.id.batch, given.receipts().subList(start, start + size), repeats));
-                start += size;
-            }
+            int size = part.notices.size();
+            int repeats =
+                    (int) ((long) given.repeats() * size / given.receipts().size());
+            toBidders.send(
+                    part.id.bidder,
+                    new Receipts(
+                            shard,
+                            part.id.batch,
+                            given.receipts().subList(start, start + size),
+                            repeats,
+                            given.behind(),
+                            sender.window().usualMillis()));
+            start += size;
         }
     }
 

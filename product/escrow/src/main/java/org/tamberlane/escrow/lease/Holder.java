@@ -110,6 +110,11 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     public final Renewal renew(long listingsApplied, boolean mayClose, long nowNanos) {
+        return renew(listingsApplied, mayClose, mostReports, nowNanos);
+    }
+
+    /** @param room for reports, though it repeats all that are unacknowledged */
+    public final Renewal renew(long listingsApplied, boolean mayClose, int room, long nowNanos) {
         sequence++;
         hurried = false;
         askedNanos = nowNanos;
@@ -117,7 +122,7 @@ public abstract class Holder<A extends HeldAccount> {
         askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
         List<Report> changed = reports.send(
                 sequence,
-                mostReports,
+                Math.min(mostReports, room),
                 each -> new Report(
                         each.campaign,
                         each.generation,

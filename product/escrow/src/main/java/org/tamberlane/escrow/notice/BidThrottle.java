@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.notice;
 
-import java.util.concurrent.CompletableFuture;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message.Receipts;
 
@@ -38,6 +37,7 @@ final class BidThrottle {
     private static final double RECENT_WINS = 2_000;
 
     private static final double MOSTLY = 0.9;
+    private static final double NEARLY_ALL = 0.99;
 
     /** Minus the logarithm of the share that the past waits have called for. */
     private double lasting;
@@ -45,7 +45,7 @@ final class BidThrottle {
     private double latestWaitSeconds;
     private double waitSeconds;
     private double repeatShare;
-    private int waiting;
+    private boolean behind;
     private long progressNanos;
     private long silenceEndedNanos;
     private long lastNanos;
@@ -55,23 +55,8 @@ final class BidThrottle {
         silenceEndedNanos = nowNanos;
     }
 
-    /** Follows a batch of wins that was just taken. */
-    void watch(int wins, CompletableFuture<Receipts> result) {
-        if (waiting == 0) {
-            progressNanos = lastNanos;
-        }
-        waiting += wins;
-        long takenNanos = lastNanos;
-        int waitingThen = waiting;
-        var _ = result.whenComplete((answer, _) -> {
-            if (answer != null) {
-                answered(answer, takenNanos, waitingThen);
-            }
-            waiting -= wins;
-        });
-    }
-
-    private void answered(Receipts answer, long takenNanos, int waitingThen) {
+    /** @param growth how many times as many wins are waiting as when these were taken */
+    void answered(Receipts answer, long takenNanos, double growth) {
         if (lastNanos - progressNanos >= SILENCE_NANOS) {
             silenceEndedNanos = lastNanos;
         }
@@ -79,17 +64,25 @@ final class BidThrottle {
         double seconds = Math.min(lastNanos - takenNanos, lastNanos - silenceEndedNanos) / 1e9;
         if (seconds > UNQUEUED_SECONDS) {
             // This is how long a win that is taken now will wait, which tells of an overload seconds sooner.
-            seconds *= Math.min((double) waiting / waitingThen, MOST_GROWTH);
+            seconds *= Math.min(growth, MOST_GROWTH);
         }
         int wins = answer.receipts().size();
         repeatShare += (Math.min(answer.repeats(), wins) - repeatShare * wins) / (wins + RECENT_WINS);
-        // Fewer bids would not lessen a flood of repeats.
-        latestWaitSeconds = seconds * (1 - repeatShare);
+        behind = answer.behind();
+        latestWaitSeconds = seconds * shareOfNewWins();
     }
 
     /** Wins are going to the disk unsent, so the waits of the others say too little. */
     void overflowed() {
-        latestWaitSeconds = Math.max(latestWaitSeconds, (HARMLESS_SECONDS + STEP_SECONDS) * (1 - repeatShare));
+        latestWaitSeconds = Math.max(latestWaitSeconds, (HARMLESS_SECONDS + STEP_SECONDS) * shareOfNewWins());
+    }
+
+    /**
+     * Fewer bids would not lessen a flood of repeats. But the leader leaves most repeats out of the log, so if it is behind,
+     * they are the retries that too many new wins have caused.
+     */
+    private double shareOfNewWins() {
+        return behind && repeatShare < NEARLY_ALL ? 1 : 1 - repeatShare;
     }
 
     boolean seesMostlyRepeats() {
@@ -97,9 +90,10 @@ final class BidThrottle {
     }
 
     /** Call it first in each tick. Returns the share from now on. */
-    double update(long nowNanos) {
+    double update(int waiting, long nowNanos) {
         double seconds = (nowNanos - lastNanos) / 1e9;
         lastNanos = nowNanos;
+        progressNanos = waiting == 0 ? nowNanos : progressNanos;
         if (waiting == 0 || nowNanos - progressNanos >= NoticeSender.STALL_NANOS) {
             latestWaitSeconds = 0;
         }

@@ -1,22 +1,24 @@
 package org.tamberlane.escrow.notice;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
 
 /**
- * Sends one lane's batches to the next node as its window allows, and repeats each until it has its receipts. Bidders and
- * brokers both use it, on one thread.
+ * One lane's batches that are under way to the next node. It repeats each until it has its receipts, and says when the
+ * window has room for another. Bidders and brokers both use it, on one thread.
+ *
+ * @param <T> what the caller knows a batch by
  */
-public final class NoticeSender {
+public final class NoticeSender<T> {
     /** Outlasts an ordinary leader election. */
     static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
@@ -24,7 +26,7 @@ public final class NoticeSender {
     private static final long RESTART_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /**
-     * A batch that is cancelled under way keeps its place in the window until it is this old. The next node still has it, and
+     * A batch that nobody waits for keeps its place in the window until it is this old. The next node still has it, and
      * would otherwise be kept busy with batches that are always given up just before their receipts come.
      */
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -32,28 +34,28 @@ public final class NoticeSender {
     /** Above the longest healthy trip to a quorum and back, so that repeats stay rare. */
     private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
-    /** With the window full there is a queue ahead, in which older wins go first. */
+    /** With the window full or the ledger behind there is a queue ahead, in which older wins go first. */
     private static final long BUSY_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final class Batch {
+    private static final class Sent<T> {
         final Notices message;
-        final CompletableFuture<Receipts> receipts = new CompletableFuture<>();
-        final long queuedNanos;
-        String sentTo = "";
-        long sentNanos;
-
+        final T item;
+        final long sinceNanos;
+        final int underWayThen;
+        String peer = "";
+        long latestNanos;
         /** The place of its latest sending among all sendings. */
         long sending;
-
         /** The same for its first sending to this node. A receipt may be for that one. */
         long firstSending;
 
-        long firstSentNanos;
-        int underWayWhenSent;
+        long firstNanos;
 
-        Batch(Notices message, long queuedNanos) {
+        Sent(Notices message, T item, int underWayThen, long sinceNanos) {
             this.message = message;
-            this.queuedNanos = queuedNanos;
+            this.item = item;
+            this.underWayThen = underWayThen;
+            this.sinceNanos = sinceNanos;
         }
 
         int size() {
@@ -63,84 +65,100 @@ public final class NoticeSender {
 
     private final int shard;
     private final Outbox outbox;
-    private final NoticeWindow window;
-    private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
-    private final Map<Long, Batch> underWayById = new LinkedHashMap<>();
+    private final SendWindow window;
+    private final SequencedMap<Long, Sent<T>> sentById = new LinkedHashMap<>();
     private int underWay;
-    private long lastId;
+    private long nextId;
     private long sendings;
     private long latestAnsweredSending;
     private long answeredNanos;
 
+    // As of the latest receipts.
+    private long tookNanos;
+    private int perSecond;
+    private boolean behind;
+
     /** {@code firstId} must differ between lanes and runs, so that a receipt for another matches nothing. */
-    public NoticeSender(int shard, Outbox outbox, NoticeWindow.Limits limits, long firstId, long nowNanos) {
+    public NoticeSender(int shard, Outbox outbox, SendWindow.Step step, long firstId, long nowNanos) {
         this.shard = shard;
         this.outbox = outbox;
-        window = new NoticeWindow(limits);
-        lastId = firstId;
+        window = new SendWindow(step);
+        nextId = firstId;
         answeredNanos = nowNanos - STALL_NANOS;
-    }
-
-    /** Queues a batch for {@link #send}. Cancelling the result withdraws it, if it has not left. */
-    public CompletableFuture<Receipts> carry(List<Notice> notices, long nowNanos) {
-        var batch = new Batch(new Notices(shard, ++lastId, notices), nowNanos);
-        unsent.add(batch);
-        return batch.receipts;
-    }
-
-    public void receive(Receipts message, long nowNanos) {
-        Batch batch = underWayById.get(message.batch());
-        if (batch != null && batch.size() == message.receipts().size()) {
-            underWayById.remove(message.batch());
-            underWay -= batch.size();
-            window.answered(batch.size(), batch.underWayWhenSent, nowNanos - batch.firstSentNanos);
-            latestAnsweredSending = Math.max(latestAnsweredSending, batch.firstSending);
-            answeredNanos = nowNanos;
-            batch.receipts.complete(message);
-        }
-    }
-
-    /** Repeats what seems lost or was sent to another node, as far as the window goes, and then {@link #send sends}. */
-    public void tick(String peer, long nowNanos) {
-        int ahead = 0;
-        for (Iterator<Batch> each = underWayById.values().iterator(); each.hasNext(); ) {
-            Batch batch = each.next();
-            if (!isMoving(nowNanos) && nowNanos - batch.queuedNanos >= RESTART_NANOS) {
-                window.restart();
-            }
-            if (batch.receipts.isDone() && nowNanos - batch.queuedNanos >= LINGER_NANOS) {
-                each.remove();
-                underWay -= batch.size();
-                continue;
-            }
-            if (ahead < window.size() && (!batch.sentTo.equals(peer) || seemsLost(batch, nowNanos))) {
-                transmit(batch, peer, nowNanos);
-            }
-            ahead += batch.size();
-        }
-        send(peer, nowNanos);
-    }
-
-    /** Sends the oldest batches that the window has room for. */
-    public void send(String peer, long nowNanos) {
-        while (!unsent.isEmpty() && (hasRoom() || unsent.element().receipts.isDone())) {
-            Batch batch = unsent.remove();
-            if (!batch.receipts.isDone()) {
-                underWayById.put(batch.message.batch(), batch);
-                underWay += batch.size();
-                batch.underWayWhenSent = underWay;
-                transmit(batch, peer, nowNanos);
-            }
-        }
-    }
-
-    /** All that is under way may have been lost, so the next tick sends it again. */
-    public void repeatAll() {
-        underWayById.values().forEach(batch -> batch.sentTo = "");
     }
 
     public boolean hasRoom() {
         return underWay < window.size();
+    }
+
+    public SendWindow window() {
+        return window;
+    }
+
+    public void send(List<Notice> notices, T item, String peer, long nowNanos) {
+        underWay += notices.size();
+        var sent = new Sent<>(new Notices(shard, nextId, notices), item, underWay, nowNanos);
+        sentById.put(nextId++, sent);
+        transmit(sent, peer, nowNanos);
+    }
+
+    /** The batch that these receipts are for, or null if it is not under way here. */
+    public @Nullable T receive(Receipts message, long nowNanos) {
+        Sent<T> sent = sentById.get(message.batch());
+        if (sent == null || sent.size() != message.receipts().size()) {
+            return null;
+        }
+        sentById.remove(message.batch());
+        underWay -= sent.size();
+        tookNanos = nowNanos - sent.firstNanos;
+        window.answered(sent.size(), sent.underWayThen, tookNanos, message.usualMillis() * Terms.NANOS_PER_MILLI);
+        latestAnsweredSending = Math.max(latestAnsweredSending, sent.firstSending);
+        answeredNanos = nowNanos;
+        perSecond = (int) (sent.underWayThen * 1e9 / tookNanos);
+        behind = message.behind();
+        return sent.item;
+    }
+
+    /** Repeats what seems lost or was sent to another node, as far as the window goes. */
+    public void repeat(String peer, long nowNanos) {
+        if (sentById.isEmpty()) {
+            return;
+        }
+        if (!isMoving(nowNanos) && nowNanos - sentById.firstEntry().getValue().sinceNanos >= RESTART_NANOS) {
+            window.restart();
+        }
+        int ahead = 0;
+        for (Sent<T> sent : sentById.values()) {
+            if (ahead < window.size() && (!sent.peer.equals(peer) || seemsLost(sent, nowNanos))) {
+                transmit(sent, peer, nowNanos);
+            }
+            ahead += sent.size();
+        }
+    }
+
+    /** All that is under way may have been lost, so the next {@link #repeat} sends it again. */
+    public void assumeLost() {
+        sentById.values().forEach(sent -> sent.peer = "");
+    }
+
+    /** Stops waiting for the oldest batch, if whoever sent it first has long given it up, and returns it. */
+    public @Nullable T forgetStale(long nowNanos) {
+        if (sentById.isEmpty() || nowNanos - sentById.firstEntry().getValue().sinceNanos < LINGER_NANOS) {
+            return null;
+        }
+        Sent<T> sent = sentById.pollFirstEntry().getValue();
+        underWay -= sent.size();
+        return sent.item;
+    }
+
+    /** How many notices a second are answered, if the ledger says that it is behind with wins, or else {@code MAX_VALUE}. */
+    public int perSecondIfBehind(long nowNanos) {
+        return behind && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
+    }
+
+    /** The same, if the window is full. */
+    int perSecondIfFull(long nowNanos) {
+        return !hasRoom() && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
     }
 
     /** Whether receipts are coming, however far behind. */
@@ -148,29 +166,23 @@ public final class NoticeSender {
         return nowNanos - answeredNanos < STALL_NANOS;
     }
 
-    /** Withdraws the batches that have waited this long for room. */
-    void cancelQueuedFor(long nanos, long nowNanos) {
-        while (!unsent.isEmpty() && nowNanos - unsent.element().queuedNanos >= nanos) {
-            unsent.remove().receipts.cancel(false);
+    private void transmit(Sent<T> sent, String peer, long nowNanos) {
+        sent.sending = ++sendings;
+        if (!sent.peer.equals(peer)) {
+            sent.firstSending = sent.sending;
+            sent.firstNanos = nowNanos;
         }
-    }
-
-    private void transmit(Batch batch, String peer, long nowNanos) {
-        batch.sending = ++sendings;
-        if (!batch.sentTo.equals(peer)) {
-            batch.firstSending = batch.sending;
-            batch.firstSentNanos = nowNanos;
-        }
-        batch.sentTo = peer;
-        batch.sentNanos = nowNanos;
-        outbox.send(peer, batch.message);
+        sent.peer = peer;
+        sent.latestNanos = nowNanos;
+        outbox.send(peer, sent.message);
     }
 
     /** While earlier batches are still being answered, this one is only in a queue, which copies would lengthen. */
-    private boolean seemsLost(Batch batch, long nowNanos) {
-        long waitedNanos = nowNanos - batch.sentNanos;
-        boolean overtaken = latestAnsweredSending > batch.sending;
-        return (waitedNanos >= REPEAT_NANOS && nowNanos - answeredNanos >= REPEAT_NANOS)
-                || (overtaken && waitedNanos >= (2 * underWay < window.size() ? REPEAT_NANOS : BUSY_REPEAT_NANOS));
+    private boolean seemsLost(Sent<T> sent, long nowNanos) {
+        long waitedNanos = nowNanos - sent.latestNanos;
+        boolean overtaken = latestAnsweredSending > sent.sending;
+        long silenceNanos = behind ? BUSY_REPEAT_NANOS : Math.clamp(tookNanos, REPEAT_NANOS, BUSY_REPEAT_NANOS);
+        return Math.min(waitedNanos, nowNanos - answeredNanos) >= silenceNanos
+                || (overtaken && waitedNanos >= (2 * underWay < window.size() ? silenceNanos : BUSY_REPEAT_NANOS));
     }
 }

@@ -127,7 +127,9 @@ public final class Wire {
                 out.choice(Type.RECEIPTS)
                         .number(batch.batch())
                         .list(batch.receipts(), WireWriter::choice)
-                        .number(batch.repeats());
+                        .number(batch.repeats())
+                        .flag(batch.behind())
+                        .number(batch.usualMillis());
             case BidsSent sent ->
                 out.choice(Type.BIDS_SENT)
                         .number(sent.id())
@@ -184,7 +186,14 @@ public final class Wire {
                         packed
                                 ? in.list(MOST_PACKED_NOTICES, new NoticeRun(true)::read)
                                 : in.records(Parts::readNotice));
-            case RECEIPTS -> new Receipts(shard, in.number(), in.list(item -> item.choice(RECEIPTS)), in.index());
+            case RECEIPTS ->
+                new Receipts(
+                        shard,
+                        in.number(),
+                        in.list(item -> item.choice(RECEIPTS)),
+                        in.index(),
+                        in.more() && in.flag(),
+                        in.more() ? in.index() : 0);
             case BIDS_SENT -> new BidsSent(shard, in.number(), in.amount(), in.records(Parts::readCount));
             case CLAIMS -> Parts.readClaims(in, shard);
             case PERMIT_QUERY -> QuorumParts.readQuery(in, shard);

@@ -3,42 +3,50 @@ package org.tamberlane.escrow.notice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
+import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Wire;
 
 /** Ledger time starts at 1,000 s, and the window is 300 s. */
 class ClaimSenderTest {
-    private static final long TAKER = 7;
     private static final long NEARLY_DUE = 700_000;
 
     private final List<Claims> sent = new ArrayList<>();
-    private final UncommittedWins wins = new UncommittedWins();
-    private final ClaimSender sender = new ClaimSender(0, TAKER, wins, (claims, _) -> sent.add(claims), 0);
-    private final CompletableFuture<Void> committed = new CompletableFuture<>();
-    private boolean knowsInherited = true;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Notices> batches = new ArrayList<>();
+    private ModelDisk disk = new ModelDisk(8_000, List.of());
+    private NoticeCommitter committer = start();
+    private boolean diskWorks = true;
+    private long nowNanos;
     private long closingBeforeMillis;
 
     @Test
     void overdueWinsAreClaimedUntilTheyCommitAndRepeatsCountOnce() {
-        wins.add(List.of(win(1, 5, NEARLY_DUE), win(1, 5, NEARLY_DUE), win(2, 5, NEARLY_DUE)), committed, 0);
+        take(List.of(win(1, 5, NEARLY_DUE), win(1, 5, NEARLY_DUE), win(2, 5, NEARLY_DUE)));
         tickAt(900);
         assertThat(sent).isEmpty();
+
         tickAt(1_000);
         assertThat(sent.getLast().largest()).containsExactly(new Claim(new AccountId(1, 5, 1), 2 * 105));
 
-        committed.complete(null);
+        acknowledge();
         for (int second = 2; second < 60; second++) {
             tickAt(second * 1_000L);
         }
@@ -47,7 +55,7 @@ class ClaimSenderTest {
 
     @Test
     void aWinIsClaimedOnlyOnceItIsNearlyDueAndNeverIfItsMoneyHasLapsed() {
-        wins.add(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)), committed, 0);
+        take(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)));
         tickAt(200_000);
         assertThat(sent).isEmpty();
 
@@ -61,7 +69,7 @@ class ClaimSenderTest {
 
     @Test
     void aWinIsClaimedWhenManyPeriodsAreAboutToCloseAtOnce() {
-        wins.add(List.of(win(1, 5, 900_000)), committed, 0);
+        take(List.of(win(1, 5, 900_000)));
         tickAt(1_000);
         assertThat(sent).isEmpty();
 
@@ -70,18 +78,23 @@ class ClaimSenderTest {
         assertThat(sent.getLast().largest()).extracting(Claim::nanoUsd).containsExactly(105L);
     }
 
-    @Test
-    void anyBacklogFitsInOneBoundedMessageThatCoversIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogTooLargeToRememberFitsInOneBoundedMessageThatCoversIt(boolean restarts) {
         int campaigns = 40_000;
         int each = 6;
-        assertThat(campaigns * each).isGreaterThan(UncommittedWins.MOST_WINS);
-        wins.add(
-                IntStream.range(0, campaigns * each)
-                        .mapToObj(number -> win(number, number % campaigns, NEARLY_DUE))
-                        .toList(),
-                committed,
-                0);
-        tickAt(1_000);
+        for (int round = 0; round < each; round++) {
+            take(IntStream.range(round * campaigns, (round + 1) * campaigns)
+                    .mapToObj(number -> win(number, number % campaigns, NEARLY_DUE))
+                    .toList());
+            tickAt((round + 1) * 3_000L);
+        }
+        if (restarts) {
+            disk = disk.afterRestart();
+            committer = start();
+            tickAt(19_000);
+        }
+        tickAt(22_000);
 
         Claims claims = sent.getLast();
         int others = campaigns - Claims.MOST_LISTED;
@@ -92,32 +105,62 @@ class ClaimSenderTest {
         assertThat(claims.otherCampaigns().cardinality()).isEqualTo(others);
         assertThat(claims.otherNanoUsd()).isEqualTo(each * (100L + others - 1));
 
-        committed.complete(null);
-        tickAt(5_000);
+        for (long millis = 23_000; millis < 28_000; millis += 100) {
+            tickAt(millis);
+            acknowledge();
+        }
+        assertThat(disk.segments).isEmpty();
         assertThat(sent.getLast().isEmpty()).isTrue();
     }
 
     @Test
     void anEarlierProcessesClaimsAreReplacedOnlyOnceItsWholeSpoolIsRead() {
-        knowsInherited = false;
-        wins.inherit(List.of(win(1, 5, 600_000).in(new Custody(3, 600_000, true))), committed, 0);
+        disk = new ModelDisk(8_000, List.of(List.of(win(1, 5, 600_000).in(new Custody(3, 600_000, true)))));
+        committer = start();
+        diskWorks = false;
         tickAt(1_000);
         assertThat(sent).isEmpty();
 
-        knowsInherited = true;
+        disk.work();
         tickAt(2_000);
         assertThat(sent).extracting(Claims::taker).containsExactly(3L);
     }
 
+    private NoticeCommitter start() {
+        return new NoticeCommitter(0, disk, (_, message) -> record(message), random, nowNanos);
+    }
+
+    private void record(Message message) {
+        if (message instanceof Notices batch) {
+            batches.add(batch);
+        } else if (!sent.contains(message)) {
+            sent.add((Claims) message);
+        }
+    }
+
+    private void take(List<Notice> wins) {
+        wins.forEach(win -> committer.submit(win, (_, _) -> {}, 0));
+        tickAt(nowNanos / Terms.NANOS_PER_MILLI);
+    }
+
+    private void acknowledge() {
+        for (Notices batch : batches) {
+            var receipts = Collections.nCopies(batch.notices().size(), Receipt.SAVED);
+            committer.receive(new Message.Receipts(0, batch.batch(), receipts), nowNanos + 1);
+        }
+        batches.clear();
+    }
+
     private void tickAt(long millis) {
         long stampMillis = 1_000_000 + millis;
-        long nowNanos = millis * Terms.NANOS_PER_MILLI;
-        wins.tick(nowNanos);
-        sender.tick(
-                stampMillis,
-                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of()),
-                knowsInherited,
-                nowNanos);
+        nowNanos = millis * Terms.NANOS_PER_MILLI;
+        var terms =
+                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of());
+        committer.tick("broker", stampMillis, terms, nowNanos);
+        committer.sendClaims("broker", stampMillis, nowNanos);
+        if (diskWorks) {
+            disk.work();
+        }
     }
 
     /** It reserved 100 more than its campaign's number. */
@@ -138,6 +181,6 @@ class ClaimSenderTest {
                 "",
                 "",
                 "");
-        return new Notice(Notice.Kind.WIN, bid, 1, 0, new Custody(TAKER, 1_000_000, false));
+        return new Notice(Notice.Kind.WIN, bid, 1, 0);
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
@@ -18,45 +19,39 @@ class NoticeSenderTest {
             Notice.Kind.WIN, new Bid(0, 7, 1, 20_000, 9, 0, 1, 5, 2_000, 1_000_000, 6, "x", "c", "r", "i"), 1_000, 8));
 
     private final List<Long> sent = new ArrayList<>();
-    private final NoticeSender sender = new NoticeSender(
-            0,
-            (_, message) -> sent.add(((Message.Notices) message).batch()),
-            new NoticeWindow.Limits(1, 10, 100, 750),
-            0,
-            0);
+    private final NoticeSender<String> sender = new NoticeSender<>(
+            0, (_, message) -> sent.add(((Message.Notices) message).batch()), SendWindow.Step.BIDDER_TO_BROKER, 1, 0);
 
     @BeforeEach
     void sendThree() {
         for (int i = 0; i < 3; i++) {
-            var _ = sender.carry(ONE_WIN, 0);
+            sender.send(ONE_WIN, "", "a", 0);
         }
-        sender.tick("a", 0);
         sent.clear();
     }
 
     @Test
-    void aBatchInAMovingQueueIsRepeatedOnlyOnceTheQueueStops() {
+    void aBatchInAMovingQueueIsRepeatedOnlyOnceTheQueueStopsForAsLongAsAnAnswerTakes() {
         answer(1, 700);
         answer(2, 1_400);
-        sender.tick("a", 2_100 * MILLIS);
+        sender.repeat("a", 2_700 * MILLIS);
         assertThat(sent).isEmpty();
-        sender.tick("a", 2_200 * MILLIS);
+        sender.repeat("a", 2_900 * MILLIS);
         assertThat(sent).containsExactly(3L);
     }
 
     @Test
     void anOvertakenBatchIsRepeatedThoughOthersAreAnswered() {
         answer(2, 700);
-        sender.tick("a", 800 * MILLIS);
+        sender.repeat("a", 800 * MILLIS);
         assertThat(sent).containsExactly(1L);
     }
 
     @Test
     void aReceiptForARepeatedBatchDoesNotMakeLaterOnesLookOvertaken() {
-        sender.tick("a", 100 * MILLIS);
-        var _ = sender.carry(ONE_WIN, 0);
-        sender.tick("a", 500 * MILLIS);
-        sender.tick("a", 800 * MILLIS);
+        sender.repeat("a", 100 * MILLIS);
+        sender.send(ONE_WIN, "", "a", 500 * MILLIS);
+        sender.repeat("a", 800 * MILLIS);
         assertThat(sent).containsExactly(4L, 1L, 2L, 3L);
 
         answer(1, 1_000);
@@ -65,20 +60,23 @@ class NoticeSenderTest {
     }
 
     @Test
-    void onlyAWindowIsUnderWayAndAfterAnOutageOnlyPartOfOneIsRepeated() {
-        for (int i = 0; i < 100; i++) {
-            var _ = sender.carry(ONE_WIN, 0);
+    void afterAnOutageOnlyAFirstWindowIsRepeated() {
+        for (int batch = 1; batch < 1_000; batch++) {
+            while (sender.hasRoom()) {
+                sender.send(ONE_WIN, "", "a", 0);
+            }
+            answer(batch, 100);
         }
-        sender.tick("a", 100 * MILLIS);
-        assertThat(sent).containsExactly(4L, 5L, 6L, 7L, 8L, 9L, 10L);
+        assertThat(sender.window().size()).isGreaterThan(2 * SendWindow.FIRST);
 
         sent.clear();
-        sender.tick("b", 60_000 * MILLIS);
-        assertThat(sent).containsExactly(1L, 2L);
+        sender.repeat("b", 60_000 * MILLIS);
+
+        assertThat(sent).hasSize(SendWindow.FIRST).startsWith(1_000L);
     }
 
     private void answer(long batch, long atMillis) {
-        sender.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)), atMillis * MILLIS);
-        sender.tick("a", atMillis * MILLIS);
+        var _ = sender.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)), atMillis * MILLIS);
+        sender.repeat("a", atMillis * MILLIS);
     }
 }

@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.notice;
+package org.tamberlane.escrow.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -8,13 +8,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The next step answers so many notices a second, after a fixed trip, and the sender always has more. */
-class NoticeWindowTest {
+class SendWindowTest {
     private static final long QUEUE_MILLIS = 250;
 
-    private final NoticeWindow window = new NoticeWindow(new NoticeWindow.Limits(100, 1_000, 200_000, QUEUE_MILLIS));
+    private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
 
     @ParameterizedTest
-    @ValueSource(ints = {2_000, 20_000, 400_000})
+    @ValueSource(ints = {200, 2_000, 20_000, 2_000_000})
     void itFindsWhatKeepsTheNextStepBusyWithAShortQueue(int perSecond) {
         window.answered(0, 0, 150_000_000);
         run(perSecond, 150);
@@ -24,17 +24,23 @@ class NoticeWindowTest {
     @Test
     void aLongerTripIsNotTakenForAQueueForLong() {
         run(20_000, 100);
-        run(20_000, 600);
+        int least = run(20_000, 600);
+
+        assertThat(least).isGreaterThan(20_000 * 100 / 1_000 / 2);
         assertThat(window.size()).isGreaterThan(20_000 * 600 / 1_000);
     }
 
-    private void run(int perSecond, long tripMillis) {
+    /** Returns the least size on the way. */
+    private int run(int perSecond, long tripMillis) {
+        int least = window.size();
         for (int round = 0; round < 40; round++) {
             int underWay = window.size();
             long tookMillis = Math.max(tripMillis, 1_000L * underWay / perSecond);
             for (int batch = 0; batch < 10; batch++) {
                 window.answered(underWay / 10, underWay, tookMillis * 1_000_000);
             }
+            least = Math.min(least, window.size());
         }
+        return least;
     }
 }

@@ -1,0 +1,84 @@
+package org.tamberlane.escrow.notice;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.LedgerTerms;
+import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.Notice;
+
+/** One count, by taker, of the uncommitted wins whose period can close while claims under a stamp stand. */
+final class DueWins {
+    /** For wins that have been in no count yet. */
+    static final long UNCOUNTED = -1;
+
+    /** Periods close in steps, and a stamp is ahead of ledger time. */
+    private static final long CLOSING_MARGIN_MILLIS = 10_000;
+
+    /** What some wins have reserved, and their bids, until those are more than claims can name. */
+    record Due(Map<AccountId, Long> nanoUsdByAccount, List<Bid> bids) {
+        static final Due NONE = new Due(Map.of(), List.of());
+    }
+
+    /** The repeats of a notice count once. */
+    private record Win(long taker, long lease, int thread, long number) {}
+
+    private final Map<Long, Due> byTaker = new LinkedHashMap<>();
+    private final Set<Win> counted = new HashSet<>();
+    private final long openFromMillis;
+    private final long dueMillis;
+
+    DueWins(long stampMillis, LedgerTerms terms) {
+        openFromMillis = terms.openFromMillis();
+        // After the window has changed, any of these may be the latest.
+        long closesSoonMillis = Math.max(stampMillis - terms.winWindowMillis(), openFromMillis + CLOSING_MARGIN_MILLIS);
+        dueMillis =
+                Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS);
+    }
+
+    /**
+     * Counts a batch, but for the wins whose money had lapsed before they were first counted. Those could only keep the
+     * money of other bids.
+     *
+     * @param fromMillis what this returned for the batch before, or {@link #UNCOUNTED}
+     */
+    long count(List<Notice> wins, long fromMillis) {
+        long unlapsedMillis = fromMillis == UNCOUNTED ? openFromMillis : fromMillis;
+        for (Notice win : wins) {
+            Bid bid = win.bid();
+            long taker = win.custody().taker();
+            if (bid.stampMillis() >= unlapsedMillis
+                    && bid.stampMillis() <= dueMillis
+                    && counted.add(new Win(taker, bid.lease(), bid.thread(), bid.number()))) {
+                Due due = of(taker);
+                due.nanoUsdByAccount.merge(AccountId.of(bid), bid.reservedNanoUsd(), Claim::sum);
+                if (due.bids.size() <= Claims.MOST_LISTED) {
+                    due.bids.add(bid.forLoss());
+                }
+            }
+        }
+        return unlapsedMillis;
+    }
+
+    /** Counts wins that are known only by their sums, whether or not they are due. */
+    void count(long taker, Map<AccountId, Long> nanoUsdByAccount) {
+        nanoUsdByAccount.forEach(
+                (account, nanoUsd) -> of(taker).nanoUsdByAccount.merge(account, nanoUsd, Claim::sum));
+    }
+
+    Map<Long, Due> byTaker() {
+        return byTaker;
+    }
+
+    private Due of(long taker) {
+        return byTaker.computeIfAbsent(taker, _ -> new Due(new HashMap<>(), new ArrayList<>()));
+    }
+}

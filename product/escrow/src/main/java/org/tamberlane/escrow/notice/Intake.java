@@ -1,0 +1,52 @@
+package org.tamberlane.escrow.notice;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeCommitter.Sender;
+
+/**
+ * Gathers the notices that any thread adds into batches for the control thread. A message costs as much as dozens of
+ * notices, so a small batch waits until the last one is old enough.
+ */
+final class Intake {
+    /** A batch is logged whole, so this is what even a slow ledger commits in a moment. */
+    static final int MOST_IN_BATCH = 250;
+
+    private static final int WORTH_A_MESSAGE = 100;
+
+    record Batch(List<Notice> notices, Senders senders) {}
+
+    private final long gapNanos;
+    private List<Batch> gathered = new ArrayList<>();
+    private int size;
+    private Custody custody;
+    private long nextSmallNanos = Long.MIN_VALUE;
+
+    Intake(long gapNanos, Custody custody) {
+        this.gapNanos = gapNanos;
+        this.custody = custody;
+    }
+
+    synchronized void add(Notice notice, Sender sender, int ticket) {
+        if (size++ % MOST_IN_BATCH == 0) {
+            gathered.add(new Batch(new ArrayList<>(), new Senders()));
+        }
+        gathered.getLast().notices.add(notice.in(custody));
+        gathered.getLast().senders.add(sender, ticket);
+    }
+
+    /** The batches that are due, which are all of them in a {@code hurry}. Later notices are taken in {@code next}. */
+    synchronized List<Batch> take(Custody next, boolean hurry, long nowNanos) {
+        custody = next;
+        if (size < (hurry || nowNanos >= nextSmallNanos ? 1 : WORTH_A_MESSAGE)) {
+            return List.of();
+        }
+        List<Batch> due = gathered;
+        gathered = new ArrayList<>();
+        size = 0;
+        nextSmallNanos = nowNanos + gapNanos;
+        return due;
+    }
+}

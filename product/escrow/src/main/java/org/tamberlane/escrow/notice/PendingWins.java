@@ -1,0 +1,348 @@
+package org.tamberlane.escrow.notice;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.Notice;
+
+/**
+ * The wins that got no receipt in time, each once, until they are on record. They are offered to the ledger and to the
+ * disk for as long as either refuses them. They are forwarded from memory: the disk is read only for what an earlier
+ * process left, and for the newest segments when there are too many to remember. The control thread owns it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class PendingWins {
+    /** A write that takes longer counts as refused, though it may still land. */
+    private static final long DISK_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    static final class Batch {
+        final List<Notice> wins;
+        private final long position;
+        private long claimFromMillis;
+        /** Null while only memory has it. */
+        private @Nullable Segment segment;
+
+        private Batch(List<Notice> wins, long position, long claimFromMillis) {
+            this.wins = wins;
+            this.position = position;
+            this.claimFromMillis = claimFromMillis;
+        }
+    }
+
+    private enum Known {
+        /** An earlier process left it, and it has not been read. */
+        NOT_AT_ALL,
+        BY_SUMS,
+        IN_FULL
+    }
+
+    private static final class Segment {
+        final long number;
+        /** Its uncommitted batches, while it is known in full. */
+        final Set<Batch> batches = new LinkedHashSet<>();
+
+        final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+        Known known;
+        int wins;
+        long readAfterNanos;
+
+        Segment(long number, Known known, long nowNanos) {
+            this.number = number;
+            this.known = known;
+            readAfterNanos = nowNanos;
+        }
+    }
+
+    /** What makes a notice a repeat of another. */
+    private record Content(long taker, long epoch, long lease, int thread, long number, Notice.Kind kind, long cost) {
+        static Content of(Notice win) {
+            Bid bid = win.bid();
+            long taker = win.custody().taker();
+            return new Content(
+                    taker, bid.epoch(), bid.lease(), bid.thread(), bid.number(), win.kind(), win.costNanoUsd());
+        }
+    }
+
+    /** Senders who are answered once no batch up to this position is only in memory. */
+    private record Waiter(Senders senders, long position, long sinceNanos) {}
+
+    private final SpoolDisk disk;
+    private final UnaryOperator<Notice> asForwarded;
+    private final int mostRemembered;
+    private final Set<Content> contents = new HashSet<>();
+    private final SequencedSet<Batch> unsaved = new LinkedHashSet<>();
+    private final SequencedSet<Batch> unsavedAndUnsent = new LinkedHashSet<>();
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final Set<Segment> segments = new LinkedHashSet<>();
+    private final Map<Long, Map<AccountId, Long>> sumsByTaker = new LinkedHashMap<>();
+    private @Nullable Segment open;
+    private long lastSegment;
+    private long lastPosition;
+    private int unsavedWins;
+    private int rememberedWins;
+    private int waitingSenders;
+    private int unreadSegments;
+    private boolean reading;
+    private boolean appending;
+    private boolean refused;
+    /** When the latest append began. */
+    private long appendedNanos;
+
+    /** @param mostRemembered wins that may stay in memory although they are on disk */
+    PendingWins(SpoolDisk disk, UnaryOperator<Notice> asForwarded, int mostRemembered, long nowNanos) {
+        this.disk = disk;
+        this.asForwarded = asForwarded;
+        this.mostRemembered = mostRemembered;
+        for (; unreadSegments < disk.inherited(); unreadSegments++) {
+            segments.add(new Segment(++lastSegment, Known.NOT_AT_ALL, nowNanos));
+        }
+    }
+
+    /** Keeps those of the wins that it does not have, and tells the senders whether all have reached the disk. */
+    void add(List<Notice> wins, Senders senders, long claimFromMillis, long nowNanos) {
+        List<Notice> fresh = wins.stream()
+                .filter(win -> contents.add(Content.of(win)))
+                .map(asForwarded)
+                .toList();
+        if (!fresh.isEmpty()) {
+            var batch = new Batch(fresh, ++lastPosition, claimFromMillis);
+            unsaved.add(batch);
+            unsavedAndUnsent.add(batch);
+            unsavedWins += fresh.size();
+        }
+        waiters.add(new Waiter(senders, lastPosition, nowNanos));
+        waitingSenders += senders.size();
+    }
+
+    void tick(long nowNanos) {
+        if (!appending && !unsaved.isEmpty() && (!refused || nowNanos - appendedNanos >= RETRY_NANOS)) {
+            append(nowNanos);
+        }
+        answerWaiters(nowNanos);
+        read(nowNanos);
+    }
+
+    /** The next batches to forward in one message. The oldest go first, unless the disk is not taking the newest. */
+    List<Batch> nextToSend(long nowNanos) {
+        Segment oldest = null;
+        if (unsavedAndUnsent.isEmpty() || !isDiskFailing(nowNanos)) {
+            oldest = segments.stream()
+                    .filter(each -> !each.unsent.isEmpty())
+                    .findFirst()
+                    .orElse(null);
+        }
+        var from = oldest == null ? unsavedAndUnsent : oldest.unsent;
+        List<Batch> next = new ArrayList<>();
+        for (int wins = 0;
+                wins < Intake.MOST_IN_BATCH / 2 && !from.isEmpty();
+                wins += next.getLast().wins.size()) {
+            next.add(from.removeFirst());
+        }
+        return next;
+    }
+
+    void committed(Batch batch) {
+        forget(batch);
+        if (batch.segment != null) {
+            batch.segment.batches.remove(batch);
+            removeIfDone(batch.segment);
+        } else {
+            unsaved.remove(batch);
+        }
+    }
+
+    void countInto(DueWins due) {
+        sumsByTaker.forEach(due::count);
+        segments.forEach(segment -> segment.batches.forEach(batch -> countInto(due, batch)));
+        unsaved.forEach(batch -> countInto(due, batch));
+    }
+
+    boolean isEmpty() {
+        return segments.isEmpty() && unsaved.isEmpty() && waiters.isEmpty();
+    }
+
+    /** The wins that only memory has, or the senders that wait for the disk if those are more. */
+    int inMemory() {
+        return Math.max(unsavedWins, waitingSenders);
+    }
+
+    boolean knowsInherited() {
+        return unreadSegments == 0;
+    }
+
+    private static void countInto(DueWins due, Batch batch) {
+        batch.claimFromMillis = due.count(batch.wins, batch.claimFromMillis);
+    }
+
+    private void forget(Batch batch) {
+        batch.wins.forEach(win -> contents.remove(Content.of(win)));
+        if (batch.segment == null) {
+            unsavedWins -= batch.wins.size();
+        } else {
+            rememberedWins -= batch.wins.size();
+        }
+    }
+
+    private boolean isDiskFailing(long nowNanos) {
+        return refused || (appending && nowNanos - appendedNanos >= DISK_PATIENCE_NANOS);
+    }
+
+    private void answerWaiters(long nowNanos) {
+        for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
+            boolean safe = unsaved.isEmpty() || unsaved.getFirst().position > waiter.position;
+            if (!safe && (appending || !refused) && nowNanos - waiter.sinceNanos < DISK_PATIENCE_NANOS) {
+                return;
+            }
+            waiters.remove().senders.answerAll(safe ? NoticeOutcome.SPOOLED : NoticeOutcome.UNSAVED);
+            waitingSenders -= waiter.senders.size();
+        }
+    }
+
+    /** Writes all that is unsaved. A disk that has refused is tried with one segment's worth, for which it may have room. */
+    private void append(long nowNanos) {
+        List<Batch> group = new ArrayList<>();
+        int room = refused ? disk.segmentWins() : Integer.MAX_VALUE;
+        for (var each = unsaved.iterator();
+                room > 0 && each.hasNext();
+                room -= group.getLast().wins.size()) {
+            group.add(each.next());
+        }
+        Segment segment = open == null ? new Segment(++lastSegment, Known.IN_FULL, nowNanos) : open;
+        segments.add(segment);
+        open = segment;
+        appending = true;
+        appendedNanos = nowNanos;
+        disk.append(segment.number, group.stream().map(batch -> batch.wins).toList())
+                .whenComplete((_, failure) -> {
+                    appending = false;
+                    refused = failure != null;
+                    if (!refused) {
+                        group.forEach(batch -> saved(batch, segment));
+                    }
+                    if (refused || segment.wins >= disk.segmentWins()) {
+                        open = null;
+                        leaveToDiskIfTooMany(segment);
+                    }
+                    removeIfDone(segment);
+                    answerWaiters(nowNanos);
+                });
+    }
+
+    private void saved(Batch batch, Segment segment) {
+        segment.wins += batch.wins.size();
+        if (unsaved.remove(batch)) {
+            unsavedWins -= batch.wins.size();
+            remember(batch, segment, unsavedAndUnsent.remove(batch));
+        }
+    }
+
+    private void remember(Batch batch, Segment segment, boolean unsent) {
+        batch.segment = segment;
+        segment.batches.add(batch);
+        rememberedWins += batch.wins.size();
+        if (unsent) {
+            segment.unsent.add(batch);
+        }
+    }
+
+    private void removeIfDone(Segment segment) {
+        boolean isOpen = segment.equals(open);
+        if (segment.known == Known.IN_FULL && segment.batches.isEmpty() && !(isOpen && appending)) {
+            open = isOpen ? null : open;
+            segments.remove(segment);
+            disk.remove(segment.number);
+        }
+    }
+
+    private void leaveToDiskIfTooMany(Segment segment) {
+        if (rememberedWins > mostRemembered
+                && !segment.batches.isEmpty()
+                && segment.unsent.size() == segment.batches.size()) {
+            for (Batch batch : segment.batches) {
+                forget(batch);
+                batch.wins.forEach(win ->
+                        sumsOf(win).merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum));
+            }
+            segment.batches.clear();
+            segment.unsent.clear();
+            segment.known = Known.BY_SUMS;
+        }
+    }
+
+    private Map<AccountId, Long> sumsOf(Notice win) {
+        return sumsByTaker.computeIfAbsent(win.custody().taker(), _ -> new HashMap<>());
+    }
+
+    /** Reads all that was inherited, so that it can be claimed, and after that each segment whose turn has come. */
+    private void read(long nowNanos) {
+        boolean othersFirst = false;
+        for (var each = segments.iterator(); !reading && each.hasNext() && !(othersFirst && knowsInherited()); ) {
+            Segment segment = each.next();
+            boolean wanted = segment.known == Known.NOT_AT_ALL || (segment.known == Known.BY_SUMS && !othersFirst);
+            if (wanted && nowNanos - segment.readAfterNanos >= 0) {
+                reading = true;
+                disk.read(segment.number).whenComplete((wins, failure) -> {
+                    reading = false;
+                    if (failure == null) {
+                        load(segment, wins);
+                        // At once: an earlier process's claims can be renewed only when all is read, and they expire.
+                        read(nowNanos);
+                    } else {
+                        segment.readAfterNanos = nowNanos + DISK_PATIENCE_NANOS;
+                    }
+                });
+                return;
+            }
+            othersFirst |= !segment.unsent.isEmpty();
+        }
+    }
+
+    /** A copy in another batch may not be on disk, so only repeats within the segment are left out. */
+    private void load(Segment segment, List<Notice> stored) {
+        Set<Content> distinct = new HashSet<>();
+        List<Notice> wins = stored.stream()
+                .map(asForwarded)
+                .filter(win -> distinct.add(Content.of(win)))
+                .toList();
+        contents.addAll(distinct);
+        wins.stream()
+                .gather(Gatherers.windowFixed(Intake.MOST_IN_BATCH))
+                .forEach(part -> remember(new Batch(part, 0, 0), segment, true));
+        boolean wasSummed = segment.known == Known.BY_SUMS;
+        segment.known = Known.IN_FULL;
+        if (wasSummed) {
+            takeOutOfSums(wins);
+        } else {
+            unreadSegments--;
+            leaveToDiskIfTooMany(segment);
+        }
+        removeIfDone(segment);
+    }
+
+    private void takeOutOfSums(List<Notice> wins) {
+        for (Notice win : wins) {
+            long nanoUsd = win.bid().reservedNanoUsd();
+            sumsOf(win).computeIfPresent(AccountId.of(win.bid()), (_, sum) -> sum > nanoUsd ? sum - nanoUsd : null);
+        }
+        // A damaged file gives back less than was summed.
+        if (segments.stream().noneMatch(segment -> segment.known == Known.BY_SUMS)) {
+            sumsByTaker.clear();
+        }
+    }
+}
