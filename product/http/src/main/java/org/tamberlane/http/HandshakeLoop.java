@@ -2,8 +2,10 @@ package org.tamberlane.http;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,18 +13,32 @@ import java.util.function.BiConsumer;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.socket.SocketThread;
 
-/** A thread for TLS handshakes. Each takes as long as dozens of requests, which a worker's connections can't spare. */
+/**
+ * A thread for TLS handshakes. Each takes as long as dozens of requests, which a worker's connections can't spare.
+ *
+ * <p>A turn answers one hello, so that a finished handshake's request waits for no more. It takes the newest, since in a
+ * crowd the oldest clients give up before their handshakes can end.
+ */
 final class HandshakeLoop {
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    /** Keeps a crowd from delaying the last step of the handshakes under way, behind which a request is waiting. */
-    private static final int STARTS_PER_TURN = 8;
 
-    private record Started(ClientSocket socket, long nanos) {}
+    private static final class Handshake {
+        final ClientSocket socket;
+        final long startNanos = System.nanoTime();
+        boolean answered;
+
+        Handshake(ClientSocket socket) {
+            this.socket = socket;
+        }
+    }
 
     private final SocketThread sockets = new SocketThread();
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Queue<ClientSocket> waiting = new ConcurrentLinkedQueue<>();
-    private final Map<Integer, Started> startedByFd = new LinkedHashMap<>();
+    private final Queue<ClientSocket> adopted = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, Handshake> oldestFirst = new LinkedHashMap<>();
+    /** Their hellos wait unread. */
+    private final SequencedSet<Handshake> greeted = new LinkedHashSet<>();
+
     private final byte[] input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
     private final BiConsumer<ClientSocket, byte[]> next;
     private final Thread thread;
@@ -36,40 +52,60 @@ final class HandshakeLoop {
 
     void adopt(ClientSocket socket) {
         connectionCount.incrementAndGet();
-        waiting.add(socket);
+        adopted.add(socket);
         sockets.poller.wake();
     }
 
     private void run() {
         while (!closing || connectionCount.get() > 0) {
-            for (int i = 0; i < STARTS_PER_TURN && !waiting.isEmpty(); i++) {
-                start(waiting.remove());
+            for (ClientSocket socket; (socket = adopted.poll()) != null; ) {
+                socket.moveTo(sockets);
+                socket.watch(true);
+                oldestFirst.put(socket.fd, new Handshake(socket));
             }
             long nowNanos = System.nanoTime();
+            cutOverdue(nowNanos);
             // The tick keeps the clock fresh, for as long as there is a connection to date.
-            int ready = sockets.poller.poll(!waiting.isEmpty() ? 0 : startedByFd.isEmpty() ? -1 : 1);
+            int ready = sockets.poller.poll(!greeted.isEmpty() ? 0 : oldestFirst.isEmpty() ? -1 : 1);
             sockets.clock.polled(nowNanos, ready);
             for (int i = 0; i < ready; i++) {
-                Started each = startedByFd.get(sockets.poller.file(i));
-                if (each != null) {
-                    step(each.socket);
+                Handshake handshake = oldestFirst.get(sockets.poller.file(i));
+                if (handshake != null) {
+                    hear(handshake);
                 }
             }
-            for (Started each : startedByFd.values()) {
-                if (!closing && nowNanos - each.nanos < LIMIT_NANOS) {
-                    break;
-                }
-                each.socket.cut();
+            if (!greeted.isEmpty()) {
+                answer(greeted.removeLast());
             }
         }
         sockets.close();
     }
 
-    private void start(ClientSocket socket) {
-        socket.moveTo(sockets);
-        socket.dateFrom(System.nanoTime());
-        socket.watch(true);
-        startedByFd.put(socket.fd, new Started(socket, System.nanoTime()));
+    private void cutOverdue(long nowNanos) {
+        for (Handshake handshake : oldestFirst.values()) {
+            if (!closing && nowNanos - handshake.startNanos < LIMIT_NANOS) {
+                return;
+            }
+            handshake.socket.cut();
+        }
+    }
+
+    private void hear(Handshake handshake) {
+        if (handshake.answered) {
+            step(handshake.socket);
+        } else if (greeted.add(handshake)) {
+            handshake.socket.watchHangUp();
+        } else {
+            greeted.remove(handshake);
+            handshake.socket.close();
+            forget(handshake.socket);
+        }
+    }
+
+    private void answer(Handshake handshake) {
+        handshake.answered = true;
+        handshake.socket.dateFrom(System.nanoTime());
+        step(handshake.socket);
     }
 
     private void step(ClientSocket socket) {
@@ -79,13 +115,17 @@ final class HandshakeLoop {
             socket.watch(true);
             return;
         }
-        startedByFd.remove(socket.fd);
-        if (socket.isInHandshake() && length == 0) {
+        if (socket.isInHandshake()) {
             socket.close();
         } else {
             socket.unwatch();
             next.accept(socket, Arrays.copyOf(input, length));
         }
+        forget(socket);
+    }
+
+    private void forget(ClientSocket socket) {
+        oldestFirst.remove(socket.fd);
         connectionCount.decrementAndGet();
     }
 

@@ -200,6 +200,19 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aRequestIsNotAsOldAsAKeyUpdateBeforeIt() throws Exception {
+        assumeTrue(https);
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        ((SSLSocket) client.socket).startHandshake();
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        assertThat(client.send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "b"))
+                        .read()
+                        .body())
+                .isEqualTo("b");
+    }
+
+    @Test
     void refusesABadEncodingAndKeepsTheConnection() throws Exception {
         RawClient client = connect()
                 .send(post("/echo/60000", "Content-Encoding: gzip\r\n", gzip("0".repeat(MAX_BODY_BYTES + 1))))

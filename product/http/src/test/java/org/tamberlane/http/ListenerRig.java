@@ -60,6 +60,7 @@ abstract class ListenerRig {
     int maxConnections = HttpListener.MAX_CONNECTIONS;
     HttpListener listener;
     boolean splitsWrites;
+    CertificateBuilder.Algorithm keys = CertificateBuilder.Algorithm.ecp256;
 
     @BeforeEach
     void start() throws Exception {
@@ -163,6 +164,7 @@ abstract class ListenerRig {
         SslContext tls = null;
         if (https) {
             var certificate = new CertificateBuilder()
+                    .algorithm(keys)
                     .subject("CN=localhost")
                     .setIsCertificateAuthority(true)
                     .buildSelfSigned();

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 public final class Poller implements AutoCloseable {
     public static final int READ = 1;
     public static final int WRITE = 4;
+    public static final int HANG_UP = 0x2000;
 
     private static final int ADD = 1;
     private static final int DELETE = 2;

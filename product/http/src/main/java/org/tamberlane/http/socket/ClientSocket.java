@@ -34,6 +34,9 @@ public final class ClientSocket {
     private int watched;
     private boolean reading;
     private long arrivalNanos;
+    /** The arrival of a TLS record that is not whole yet. */
+    private long recordNanos;
+
     private boolean readFull;
     private boolean inputEnded;
     private boolean outputEnded;
@@ -59,15 +62,20 @@ public final class ClientSocket {
 
     /** Has the polls report new input if {@code read}, and room for any unsent bytes. */
     public void watch(boolean read) {
-        watch(read && !inputEnded, unsent != null);
+        watch((read && !inputEnded ? Poller.READ : 0) | (unsent != null ? Poller.WRITE : 0));
+    }
+
+    /** Has the polls report only that the client has left, and not the input that waits. */
+    public void watchHangUp() {
+        watch(Poller.HANG_UP);
     }
 
     public void unwatch() {
-        watch(false, false);
+        watch(0);
     }
 
-    private void watch(boolean read, boolean write) {
-        int wanted = (read ? Poller.READ : 0) | (write ? Poller.WRITE : 0);
+    private void watch(int wanted) {
+        boolean read = (wanted & Poller.READ) != 0;
         thread.poller.watch(fd, watched, wanted);
         watched = wanted;
         if (read != reading) {
@@ -97,10 +105,9 @@ public final class ClientSocket {
             wire.get(0, input, at, length);
             return at + length;
         }
-        if (!tls.isInRecord()) {
-            arrivalNanos = earliestNanos;
-        }
+        arrivalNanos = tls.isInRecord() ? recordNanos : earliestNanos;
         int end = tls.decrypt(wire.limit(length), input, at);
+        recordNanos = end > at ? earliestNanos : arrivalNanos;
         inputEnded = tls.hasEnded();
         if (tls.hasReply()) {
             send(NONE, 0, 0);

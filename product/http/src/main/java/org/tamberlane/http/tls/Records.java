@@ -51,7 +51,7 @@ public final class Records {
         unread = input.hasRemaining() && !ended
                 ? Unpooled.buffer(input.remaining()).writeBytes(input)
                 : null;
-        inRecord = unread != null && output.position() == at;
+        inRecord = unread != null;
         return output.position();
     }
 

@@ -1,0 +1,71 @@
+package org.tamberlane.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.pkitesting.CertificateBuilder;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ParameterizedClass
+@CsvSource("true, false")
+@Timeout(60)
+class HandshakeCrowdTest extends ListenerRig {
+    /** Their signatures take seconds in all. */
+    private static final int CROWD = 1_500;
+
+    @Test
+    void theNewestHelloIsAnsweredFirstAndNoneWhoseClientHasLeft() throws Exception {
+        listener.close();
+        keys = CertificateBuilder.Algorithm.rsa3072;
+        listener = start(Duration.ofMinutes(1));
+        byte[] hello = hello();
+        List<Socket> crowd = new ArrayList<>();
+        for (int i = 0; i < CROWD; i++) {
+            crowd.add(connectTcp());
+            clients.add(new RawClient(crowd.getLast()));
+        }
+        for (Socket socket : crowd) {
+            socket.getOutputStream().write(hello);
+        }
+
+        assertThat(crowd.removeLast().getInputStream().read()).isPositive();
+        for (Socket socket : crowd) {
+            socket.shutdownOutput();
+        }
+        int unanswered = 0;
+        for (Socket socket : crowd) {
+            unanswered += hasAnswer(socket) ? 0 : 1;
+        }
+        assertThat(unanswered).isPositive();
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        await(() -> listener.connections() == 2);
+    }
+
+    private static boolean hasAnswer(Socket socket) throws IOException {
+        try {
+            return socket.getInputStream().read() >= 0;
+        } catch (SocketException reset) {
+            return false;
+        }
+    }
+
+    private static byte[] hello() throws Exception {
+        SSLEngine client = SSLContext.getDefault().createSSLEngine();
+        client.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
+        client.wrap(ByteBuffer.allocate(0), hello);
+        return Arrays.copyOf(hello.array(), hello.position());
+    }
+}
