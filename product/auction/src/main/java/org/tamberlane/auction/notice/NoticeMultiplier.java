@@ -1,6 +1,5 @@
 package org.tamberlane.auction.notice;
 
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Decimals;
 import org.tamberlane.auction.json.Text;
 
@@ -11,10 +10,10 @@ public final class NoticeMultiplier {
     private NoticeMultiplier() {}
 
     /** The number in the macro's place if it is positive, and otherwise zero. */
-    public static long millionths(@Nullable CharSequence raw) {
-        if (raw == null) {
+    public static long millionths(byte[] url, int from, int to) {
+        if (from == to) {
             return 0;
         }
-        return Math.max(0, Decimals.scaled(Text.of(MacroText.decode(raw)), 6, true));
+        return Math.max(0, Decimals.scaled(Text.of(MacroText.decode(url, from, to)), 6, true));
     }
 }

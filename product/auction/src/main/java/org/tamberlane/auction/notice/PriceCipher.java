@@ -1,6 +1,5 @@
 package org.tamberlane.auction.notice;
 
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -8,7 +7,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Google's price encryption. A message is web-safe base64 of {@code iv(16) | price ^ pad(8) | signature(4)}, where the
@@ -29,12 +27,11 @@ public final class PriceCipher {
         this.integrityKey = key(integrityKey, "integrity");
     }
 
-    /** The number in the message, or null if it is malformed or was not signed with these keys. */
-    @Nullable
-    BigDecimal decrypt(String text) {
+    /** The number in the message, or a negative one if it is malformed or was not signed with these keys. */
+    long decrypt(String text) {
         byte[] message = base64(text);
         if (message.length != SIGNATURE_AT + SIGNATURE_BYTES) {
-            return null;
+            return -1;
         }
         byte[] iv = Arrays.copyOf(message, IV_BYTES);
         long price = ByteBuffer.wrap(message).getLong(IV_BYTES)
@@ -43,7 +40,7 @@ public final class PriceCipher {
         boolean genuine = MessageDigest.isEqual(
                 Arrays.copyOf(hmac(integrityKey, signed), SIGNATURE_BYTES),
                 Arrays.copyOfRange(message, SIGNATURE_AT, message.length));
-        return genuine && price >= 0 ? BigDecimal.valueOf(price) : null;
+        return genuine ? price : -1;
     }
 
     private static SecretKeySpec key(String text, String purpose) {

@@ -1,7 +1,8 @@
 package org.tamberlane.auction.notice;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,16 @@ public record PriceFormat(
     /** No real price reaches $1 M per thousand, and refusing more keeps sums of prices far from overflow. */
     public static final long MAX_CPM_NANO_USD = 1_000_000_000_000_000L;
 
+    /** A test rendering, which neither charges nor uses up the bid. */
+    public static final long AUDIT = -1;
+
+    // Real wins, at a price that we don't know.
+    public static final long EMPTY = -2;
+    public static final long UNEXPANDED = -3;
+    public static final long UNREADABLE = -4;
+
     private static final Pattern MACRO = Pattern.compile("[!-~&&[^\"\\\\&<>#]]{1,64}");
-    private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,2})?");
+    private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9.]+)(?:[eE]([+-]?[0-9]{1,2}))?");
 
     public static final PriceFormat STANDARD = new PriceFormat("${AUCTION_PRICE}", PriceUnit.CPM, null);
 
@@ -28,29 +37,50 @@ public record PriceFormat(
         }
     }
 
-    /** Reads the text that stands in the macro's place, as it came in the URL; null if the parameter was absent. */
-    public NoticePrice read(@Nullable CharSequence raw) {
-        String text = MacroText.decode(raw);
+    /**
+     * Reads the text that stands in the macro's place, as it came in the URL. Returns the clearing price in nano-dollars
+     * per thousand impressions, or one of the negative constants.
+     */
+    public long read(byte[] url, int from, int to) {
+        if (cipher == null && from < to && MacroText.isPlain(url, from, to)) {
+            return cpmNanoUsd(url, from, to, 0);
+        }
+        String text = MacroText.decode(url, from, to);
         if (text.isEmpty()) {
-            return NoticePrice.Unknown.EMPTY;
+            return EMPTY;
         }
         if (text.equalsIgnoreCase("AUDIT")) {
-            return new NoticePrice.Audit();
+            return AUDIT;
         }
         if (text.equals(macro) || text.startsWith("${")) {
-            return NoticePrice.Unknown.UNEXPANDED;
+            return UNEXPANDED;
         }
-        BigDecimal amount = cipher != null ? cipher.decrypt(text) : decimal(text);
-        if (amount == null) {
-            return NoticePrice.Unknown.UNREADABLE;
+        Matcher decimal = DECIMAL.matcher(cipher == null ? text : Long.toString(cipher.decrypt(text)));
+        if (!decimal.matches()) {
+            return UNREADABLE;
         }
-        BigDecimal cpmNanoUsd = amount.movePointRight(unit.decimalsToCpmNanoUsd).setScale(0, RoundingMode.HALF_UP);
-        return cpmNanoUsd.compareTo(BigDecimal.valueOf(MAX_CPM_NANO_USD)) > 0
-                ? NoticePrice.Unknown.UNREADABLE
-                : new NoticePrice.Cleared(cpmNanoUsd.longValueExact());
+        byte[] digits = decimal.group(1).getBytes(US_ASCII);
+        return cpmNanoUsd(digits, 0, digits.length, decimal.start(2) < 0 ? 0 : Integer.parseInt(decimal.group(2)));
     }
 
-    private static @Nullable BigDecimal decimal(String text) {
-        return DECIMAL.matcher(text).matches() ? new BigDecimal(text) : null;
+    /** Of digits and points, times a power of ten. A half is rounded up. */
+    private long cpmNanoUsd(byte[] text, int from, int to, int exponent) {
+        int point = to;
+        for (int at = from; at < to; at++) {
+            if (text[at] == '.') {
+                if (point < to || to - from == 1) {
+                    return UNREADABLE;
+                }
+                point = at;
+            }
+        }
+        long tenths = 0;
+        int at = from;
+        for (int left = point - from + exponent + unit.decimalsToCpmNanoUsd; left >= 0; left--, at++) {
+            at += at == point ? 1 : 0;
+            tenths = Math.min(10 * tenths + (at < to ? text[at] - '0' : 0), 100 * MAX_CPM_NANO_USD);
+        }
+        long price = (tenths + 5) / 10;
+        return price > MAX_CPM_NANO_USD ? UNREADABLE : price;
     }
 }

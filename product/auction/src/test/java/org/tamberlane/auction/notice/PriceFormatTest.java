@@ -20,6 +20,11 @@ class PriceFormatTest {
         "2, CPM, 2000000000",
         ".5, CPM, 500000000",
         "0, CPM, 0",
+        "2., CPM, 2000000000",
+        "0.0000000005, CPM, 1",
+        "0.00000000049, CPM, 0",
+        "5e-11, CPM, 0",
+        "1000000, CPM, 1000000000000000",
         "2%2E50, CPM, 2500000000",
         "%202.5, CPM, 2500000000",
         "1.0E-4, CPM, 100000",
@@ -30,18 +35,20 @@ class PriceFormatTest {
         "2500, IMPRESSION_MICROS, 2500000000"
     })
     void numbers(String text, PriceUnit unit, long cpmNanoUsd) {
-        assertThat(new PriceFormat("${P}", unit, null).read(text)).isEqualTo(new NoticePrice.Cleared(cpmNanoUsd));
+        assertThat(read(new PriceFormat("${P}", unit, null), text)).isEqualTo(cpmNanoUsd);
     }
 
     @ParameterizedTest
     @CsvSource({
-        ", EMPTY",
         "'', EMPTY",
         "${AUCTION_PRICE}, UNEXPANDED",
         "%24%7BAUCTION_PRICE%7D, UNEXPANDED",
         "${AUCTION_PRICE:B64}, UNEXPANDED",
         "-1, UNREADABLE",
         "'2,50', UNREADABLE",
+        "., UNREADABLE",
+        "1.2.3, UNREADABLE",
+        "99999999999999999999999999, UNREADABLE",
         "NaN, UNREADABLE",
         "%zz, UNREADABLE",
         "1e99, UNREADABLE",
@@ -49,14 +56,15 @@ class PriceFormatTest {
         "1000000.000000001, UNREADABLE",
         "٢, UNREADABLE"
     })
-    void unknownPrices(String text, NoticePrice.Unknown expected) {
-        assertThat(PriceFormat.STANDARD.read(text)).isEqualTo(expected);
+    void unknownPrices(String text, String expected) throws ReflectiveOperationException {
+        assertThat(read(PriceFormat.STANDARD, text))
+                .isEqualTo(PriceFormat.class.getField(expected).getLong(null));
     }
 
     @Test
     void auditIsNoPriceEvenWherePricesAreEncrypted() {
-        assertThat(List.of(PriceFormat.STANDARD.read("AUDIT"), GOOGLE.read("audit")))
-                .containsOnly(new NoticePrice.Audit());
+        assertThat(List.of(read(PriceFormat.STANDARD, "AUDIT"), read(GOOGLE, "audit")))
+                .containsOnly(PriceFormat.AUDIT);
     }
 
     /** The examples in Google's guide to decrypting prices, in micros per impression. */
@@ -68,19 +76,19 @@ class PriceFormatTest {
     })
     void googlesPublishedVectors(String message, long micros) {
         for (String padding : List.of("", "==", "%3D%3D", "..")) {
-            assertThat(GOOGLE.read(message + padding)).isEqualTo(new NoticePrice.Cleared(micros * 1_000_000));
+            assertThat(read(GOOGLE, message + padding)).isEqualTo(micros * 1_000_000);
         }
         for (int i = 0; i < message.length() - 1; i++) {
             String altered =
                     message.substring(0, i) + (message.charAt(i) == 'x' ? 'y' : 'x') + message.substring(i + 1);
-            assertThat(GOOGLE.read(altered)).isEqualTo(NoticePrice.Unknown.UNREADABLE);
+            assertThat(read(GOOGLE, altered)).isEqualTo(PriceFormat.UNREADABLE);
         }
     }
 
     @Test
     void anEncryptingExchangeCannotBeToldAPlainPrice() {
-        assertThat(GOOGLE.read("0.01")).isEqualTo(NoticePrice.Unknown.UNREADABLE);
-        assertThat(GOOGLE.read("%%WINNING_PRICE%%")).isEqualTo(NoticePrice.Unknown.UNEXPANDED);
+        assertThat(read(GOOGLE, "0.01")).isEqualTo(PriceFormat.UNREADABLE);
+        assertThat(read(GOOGLE, "%%WINNING_PRICE%%")).isEqualTo(PriceFormat.UNEXPANDED);
     }
 
     @Test
@@ -102,7 +110,7 @@ class PriceFormatTest {
         "-1, false"
     })
     void onlyANonzeroCodeIsALoss(String code, boolean lost) {
-        assertThat(LossReason.meansLost(code)).isEqualTo(lost);
+        assertThat(LossReason.meansLost(inUrl(code), 1, inUrl(code).length - 1)).isEqualTo(lost);
     }
 
     @Test
@@ -116,5 +124,14 @@ class PriceFormatTest {
             }
             PriceFuzzer.fuzzerTestOneInput(input);
         }
+    }
+
+    private static long read(PriceFormat format, String text) {
+        return format.read(inUrl(text), 1, inUrl(text).length - 1);
+    }
+
+    /** Between digits, which a reader that strayed would take in. */
+    private static byte[] inUrl(String text) {
+        return ("1" + text + "1").getBytes(UTF_8);
     }
 }

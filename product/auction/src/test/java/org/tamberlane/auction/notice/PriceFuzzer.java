@@ -1,7 +1,7 @@
 package org.tamberlane.auction.notice;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Set;
 
 /** A Jazzer target for the text that exchanges put in a notice's macros. */
@@ -16,20 +16,26 @@ public final class PriceFuzzer {
     private PriceFuzzer() {}
 
     public static void fuzzerTestOneInput(byte[] input) {
-        String raw = new String(input, UTF_8);
+        String text = MacroText.decode(input, 0, input.length);
         for (PriceUnit unit : PriceUnit.values()) {
-            if (new PriceFormat("${AUCTION_PRICE}", unit, null).read(raw) instanceof NoticePrice.Cleared cleared) {
-                double expected = Double.parseDouble(MacroText.decode(raw)) * Math.pow(10, unit.decimalsToCpmNanoUsd);
-                require(
-                        cleared.cpmNanoUsd() >= 0 && cleared.cpmNanoUsd() <= PriceFormat.MAX_CPM_NANO_USD,
-                        "a price is out of range");
-                require(Math.abs(cleared.cpmNanoUsd() - expected) <= 1, "a price was misread");
-            }
+            long price = new PriceFormat("${AUCTION_PRICE}", unit, null).read(input, 0, input.length);
+            require(Math.max(price, -1) == expected(text, unit), "a price was misread");
         }
-        if (ENCRYPTED.read(raw) instanceof NoticePrice.Cleared cleared) {
-            require(SIGNED_CPM_NANO_USD.contains(cleared.cpmNanoUsd()), "a price that was never signed was accepted");
+        long decrypted = ENCRYPTED.read(input, 0, input.length);
+        require(decrypted < 0 || SIGNED_CPM_NANO_USD.contains(decrypted), "a price that was never signed was accepted");
+        require(
+                LossReason.meansLost(input, 0, input.length) == text.matches("0{0,8}[1-9][0-9]{0,8}"),
+                "a loss was misread");
+    }
+
+    /** -1 for anything but a price. */
+    private static long expected(String text, PriceUnit unit) {
+        if (!text.matches("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,2})?")) {
+            return -1;
         }
-        require(!LossReason.meansLost(raw) || Long.parseLong(MacroText.decode(raw)) > 0, "a win was read as a loss");
+        BigDecimal price =
+                new BigDecimal(text).movePointRight(unit.decimalsToCpmNanoUsd).setScale(0, RoundingMode.HALF_UP);
+        return price.compareTo(BigDecimal.valueOf(PriceFormat.MAX_CPM_NANO_USD)) > 0 ? -1 : price.longValueExact();
     }
 
     private static void require(boolean condition, String problem) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
-import org.tamberlane.auction.notice.NoticePrice;
+import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
@@ -91,7 +91,9 @@ public final class NoticeUrls {
             return Reading.Nothing.NOT_BILLABLE;
         }
         if (purpose == Purpose.LOSS) {
-            return LossReason.meansLost(target.parameter("reason"))
+            byte[] reason =
+                    Objects.requireNonNullElse(target.parameter("reason"), "").getBytes(ISO_8859_1);
+            return LossReason.meansLost(reason, 0, reason.length)
                     ? new Reading.Settle(new Notice(Notice.Kind.FINAL_LOSS, bid, 0, wallMillis))
                     : Reading.Nothing.NOT_BILLABLE;
         }
@@ -101,28 +103,28 @@ public final class NoticeUrls {
     private Reading readWin(Token token, String terms, long wallMillis) {
         Bid bid = token.bid();
         String[] priceAndMultiplier = BEFORE_MULTIPLIER.split(terms, 2);
-        long stated = NoticeMultiplier.millionths(priceAndMultiplier.length > 1 ? priceAndMultiplier[1] : null);
+        byte[] multiplier = (priceAndMultiplier.length > 1 ? priceAndMultiplier[1] : "").getBytes(ISO_8859_1);
+        long stated = NoticeMultiplier.millionths(multiplier, 0, multiplier.length);
         long millionths = stated > 0 ? stated : bid.quantityMillionths();
         Notice.Kind priced = stated > 0 || bid.quantityMillionths() == Imp.ONE_IN_MILLIONTHS
                 ? Notice.Kind.WIN
                 : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
         // An exchange that has left the fleet file takes its price unit with it.
         Exchange exchange = settings.exchangesByName().get(bid.exchange());
-        NoticePrice price = exchange == null
-                ? NoticePrice.Unknown.UNREADABLE
-                : exchange.auction().price().read(priceAndMultiplier[0]);
-        return switch (price) {
-            case NoticePrice.Audit _ -> Reading.Nothing.NOT_BILLABLE;
-            case NoticePrice.Cleared(long cpmNanoUsd)
-            when cpmNanoUsd >= token.leastCpmNanoUsd() -> {
-                // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
-                Notice.Kind kind = cpmNanoUsd == 0 ? Notice.Kind.WIN_WITHOUT_MULTIPLIER : priced;
-                yield new Reading.Settle(new Notice(kind, bid, costNanoUsd(cpmNanoUsd, millionths), wallMillis));
-            }
-            case NoticePrice.Cleared _, NoticePrice.Unknown _ ->
-                new Reading.Settle(
-                        new Notice(Notice.Kind.UNPRICED_WIN, bid, costAtBidNanoUsd(millionths, bid), wallMillis));
-        };
+        byte[] price = priceAndMultiplier[0].getBytes(ISO_8859_1);
+        long cpmNanoUsd = exchange == null
+                ? PriceFormat.UNREADABLE
+                : exchange.auction().price().read(price, 0, price.length);
+        if (cpmNanoUsd == PriceFormat.AUDIT) {
+            return Reading.Nothing.NOT_BILLABLE;
+        }
+        if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd()) {
+            return new Reading.Settle(
+                    new Notice(Notice.Kind.UNPRICED_WIN, bid, costAtBidNanoUsd(millionths, bid), wallMillis));
+        }
+        // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
+        Notice.Kind kind = cpmNanoUsd == 0 ? Notice.Kind.WIN_WITHOUT_MULTIPLIER : priced;
+        return new Reading.Settle(new Notice(kind, bid, costNanoUsd(cpmNanoUsd, millionths), wallMillis));
     }
 
     /** What the impressions won cost at the price bid. */
