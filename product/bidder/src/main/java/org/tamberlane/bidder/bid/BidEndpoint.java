@@ -19,12 +19,19 @@ import org.tamberlane.http.framing.Request;
 
 /** Answers one thread's bid requests, once their key has been checked. */
 public final class BidEndpoint {
-    private record Unsettled(Reservations.@Nullable Held money, int bids, ExchangeMeters meters) {}
+    /** A response that awaits its send. These are used again. */
+    @SuppressWarnings("NullAway.Init")
+    private static final class Unsettled {
+        Reservations.@Nullable Held money;
+        ExchangeMeters meters;
+        int bids;
+    }
 
     private final BidderParts parts;
     private final Reservations reservations;
     private final Auctioneer<Listed> auctioneer;
     private final List<Unsettled> unsettled = new ArrayList<>();
+    private int tags;
     private int settled;
 
     /** {@code thread} must be unique among the endpoints that share these parts: it is part of each bid's id. */
@@ -92,24 +99,33 @@ public final class BidEndpoint {
                 responder.send(Answer.NO_CONTENT);
                 return false;
             }
-            unsettled.add(new Unsettled(reservations.take(), bids, meters));
             responder.sendBefore(
                     reservations.sendByNanos(),
                     auctioneer.response().bytes(),
                     auctioneer.response().length(),
-                    unsettled.size() - 1);
+                    tagResponse(bids, meters));
             return true;
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.
         }
     }
 
+    private int tagResponse(int bids, ExchangeMeters meters) {
+        if (tags == unsettled.size()) {
+            unsettled.add(new Unsettled());
+        }
+        Unsettled response = unsettled.get(tags);
+        response.money = reservations.take();
+        response.meters = meters;
+        response.bids = bids;
+        return tags++;
+    }
+
     /** Hears what became of the response that was given this tag. */
     public void settle(int tag, boolean maybeSent) {
         Unsettled response = unsettled.get(tag);
-        if (++settled == unsettled.size()) {
-            unsettled.clear();
-            settled = 0;
+        if (++settled == tags) {
+            settled = tags = 0;
         }
         reservations.settle(response.money, maybeSent);
         if (maybeSent) {

@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.metrics;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -9,6 +10,7 @@ import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -23,6 +25,8 @@ public final class Meters {
     final Histogram latency;
     final Counter wins;
     private final Counter notices;
+    private final List<CounterDataPoint> winOutcomes;
+    private final List<CounterDataPoint> lossOutcomes;
     private final PrometheusRegistry registry;
 
     public Meters(PrometheusRegistry registry) {
@@ -44,11 +48,14 @@ public final class Meters {
                 .classicUpperBounds(0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.05, 0.08, 0.15, 1)
                 .withoutExemplars()
                 .register(registry);
-        for (String kind : List.of(NoticeUrls.WIN, NoticeUrls.LOSS)) {
-            for (NoticeOutcome outcome : NoticeOutcome.values()) {
-                notices.initLabelValues(kind, label(outcome));
-            }
-        }
+        winOutcomes = outcomesOf(NoticeUrls.WIN);
+        lossOutcomes = outcomesOf(NoticeUrls.LOSS);
+    }
+
+    private List<CounterDataPoint> outcomesOf(String kind) {
+        return Stream.of(NoticeOutcome.values())
+                .map(outcome -> notices.labelValues(kind, label(outcome)))
+                .toList();
     }
 
     public ExchangeMeters forExchange(String name) {
@@ -56,7 +63,9 @@ public final class Meters {
     }
 
     public void countNotice(String kind, NoticeOutcome outcome) {
-        notices.labelValues(kind, label(outcome)).inc();
+        (kind.equals(NoticeUrls.WIN) ? winOutcomes : lossOutcomes)
+                .get(outcome.ordinal())
+                .inc();
     }
 
     public void gauge(String name, String help, DoubleSupplier value) {

@@ -25,7 +25,8 @@ public final class NoticeEndpoint {
     private static final Answer UNSAVED = Answer.error(503, "not saved; try again");
 
     private final List<NoticeCommitter> committersByShard;
-    private final Answers answers;
+    private final NoticeCommitter.Sender winSender;
+    private final NoticeCommitter.Sender lossSender;
     private final Predicate<Bid> isPastWindow;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
@@ -34,9 +35,14 @@ public final class NoticeEndpoint {
             List<NoticeCommitter> committersByShard, Answers answers, Predicate<Bid> isPastWindow, Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         this.committersByShard = new ArrayList<>(committersByShard);
-        this.answers = answers;
+        winSender = senderOf(NoticeUrls.WIN, answers);
+        lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
         this.meters = meters;
+    }
+
+    private NoticeCommitter.Sender senderOf(String kind, Answers answers) {
+        return (ticket, outcome) -> answers.give(ticket, count(kind, outcome));
     }
 
     /** Returns whether the token is ours. */
@@ -51,13 +57,13 @@ public final class NoticeEndpoint {
             int ticket = responder.defer();
             committersByShard
                     .get(notice.bid().shard())
-                    .submit(notice, (given, outcome) -> answers.give(given, count(target, outcome)), ticket);
+                    .submit(notice, target.kind().equals(NoticeUrls.WIN) ? winSender : lossSender, ticket);
         } else if (reading instanceof Reading.Settle || reading == Reading.Nothing.TOO_NEW) {
             // This bidder has too few shards in its fleet file, or is too old, and stops as soon as the ledger says so.
-            responder.send(count(target, NoticeOutcome.UNSAVED));
+            responder.send(count(target.kind(), NoticeOutcome.UNSAVED));
         } else {
             boolean ours = reading == Reading.Nothing.NOT_BILLABLE;
-            responder.send(count(target, ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS));
+            responder.send(count(target.kind(), ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS));
         }
         return reading != Reading.Nothing.NOT_OURS;
     }
@@ -76,8 +82,8 @@ public final class NoticeEndpoint {
         return true;
     }
 
-    private Answer count(Target target, NoticeOutcome outcome) {
-        meters.countNotice(target.kind(), outcome);
+    private Answer count(String kind, NoticeOutcome outcome) {
+        meters.countNotice(kind, outcome);
         return switch (outcome) {
             case SAVED, NOT_BILLABLE -> Answer.NO_CONTENT;
             case NOT_OURS -> NOT_OURS;

@@ -49,6 +49,7 @@ public final class Router implements RequestHandler {
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
     private final Shedding shedding = new Shedding();
+    private final Target target = new Target();
     private Settings settings;
     private NoticeUrls urls;
 
@@ -80,17 +81,17 @@ public final class Router implements RequestHandler {
                 return bid(knownRoutes.get(i), request, responder);
             }
         }
-        Target target = Target.parse(request.target());
+        target.read(request.bytes(), request.targetFrom(), request.targetTo());
         return switch (target.kind()) {
-            case "bid" -> bidOnNewRoute(target, request, responder);
-            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(target, request, responder);
+            case "bid" -> bidOnNewRoute(request, responder);
+            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(request, responder);
             default -> refuse(NOT_FOUND, responder);
         };
     }
 
     @Override
     public boolean showsKey(Request head) {
-        Target target = Target.parse(head.target());
+        target.read(head.bytes(), head.targetFrom(), head.targetTo());
         Exchange exchange = settings.exchangesByName().get(target.name());
         return switch (target.kind()) {
             case "bid" ->
@@ -115,7 +116,7 @@ public final class Router implements RequestHandler {
         return Kind.KEYLESS;
     }
 
-    private Kind bidOnNewRoute(Target target, Request request, Responder responder) throws RefusedException {
+    private Kind bidOnNewRoute(Request request, Responder responder) throws RefusedException {
         Exchange exchange = settings.exchangesByName().get(target.name());
         if (exchange == null) {
             return refuse(NO_SUCH_EXCHANGE, responder);
@@ -156,7 +157,7 @@ public final class Router implements RequestHandler {
         }
     }
 
-    private Kind notice(Target target, Request request, Responder responder) {
+    private Kind notice(Request request, Responder responder) {
         if (request.method() == Request.Method.OTHER) {
             return refuse(ONLY_GET_OR_POST, responder);
         }

@@ -19,7 +19,7 @@ import org.tamberlane.node.config.ExchangeConfig;
 
 /** One exchange's settings, in the form that serving it needs. */
 public final class Exchange {
-    private static final String BEARER = "Bearer ";
+    private static final String BEARER = "bearer ";
     private static final long NEEDED_NANOS = 50_000_000;
     private static final long STALL_MARGIN_NANOS = 20_000_000;
 
@@ -100,7 +100,13 @@ public final class Exchange {
 
     /** Whether the request has one of the exchange's keys in its key header, or as a bearer token. */
     public boolean hasKeyHeader(Request request) {
-        return isKey(request.header(keyHeader)) || isKey(bearerToken(request.header("authorization")));
+        for (int i = 0; i < keys.size(); i++) {
+            if (request.hasSecret(keyHeader, "", keys.get(i))
+                    || request.hasSecret("authorization", BEARER, keys.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isKey(@Nullable String offered) {
@@ -121,11 +127,5 @@ public final class Exchange {
         } catch (IllegalArgumentException notPercentEncoded) {
             return null;
         }
-    }
-
-    private static @Nullable String bearerToken(@Nullable String header) {
-        return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? header.substring(BEARER.length())
-                : null;
     }
 }

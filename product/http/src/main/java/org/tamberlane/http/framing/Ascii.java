@@ -33,6 +33,21 @@ final class Ascii {
         return true;
     }
 
+    static boolean equalsInConstantTime(byte[] bytes, int from, int to, byte[] other) {
+        if (to - from != other.length) {
+            return false;
+        }
+        long differences = 0;
+        int i = 0;
+        for (; i + Long.BYTES <= other.length; i += Long.BYTES) {
+            differences |= (long) WORDS.get(bytes, from + i) ^ (long) WORDS.get(other, i);
+        }
+        for (; i < other.length; i++) {
+            differences |= bytes[from + i] ^ other[i];
+        }
+        return differences == 0;
+    }
+
     static boolean equalsIgnoreCase(byte[] bytes, int from, int to, String lowerCase) {
         if (to - from != lowerCase.length()) {
             return false;

@@ -20,6 +20,7 @@ public final class Request {
     private final int maxBodyBytes;
     private final Gunzip gunzip;
     private byte[] bytes = {};
+    private ByteBuffer view = ByteBuffer.wrap(bytes);
     private int start;
     private int bodyStart;
     private int bodyEnd;
@@ -73,39 +74,53 @@ public final class Request {
 
     /** Takes the same time wherever they differ, since a target may hold a key. */
     public boolean hasTarget(byte[] target) {
-        if (head.targetEnd - head.targetStart != target.length) {
-            return false;
-        }
-        int from = start + head.targetStart;
-        int differences = 0;
-        for (int i = 0; i < target.length; i++) {
-            differences |= bytes[from + i] ^ target[i];
-        }
-        return differences == 0;
+        return Ascii.equalsInConstantTime(bytes, targetFrom(), targetTo(), target);
     }
 
     /** The first value of a header. */
     public @Nullable String header(String lowerCaseName) {
-        int line = Ascii.indexOf(bytes, start + head.targetEnd, bodyStart, '\n') + 1;
-        while (line < bodyStart - 2) {
-            int end = Ascii.indexOf(bytes, line, bodyStart, '\r');
-            int colon = Ascii.indexOf(bytes, line, end, ':');
-            if (Ascii.equalsIgnoreCase(bytes, line, colon, lowerCaseName)) {
-                int from = Ascii.skipBlanks(bytes, colon + 1, end);
-                return new String(bytes, from, Ascii.trimBlanks(bytes, from, end) - from, ISO_8859_1);
+        int from = valueFrom(lowerCaseName);
+        return from < 0 ? null : new String(bytes, from, valueTo(from) - from, ISO_8859_1);
+    }
+
+    /** Whether a header's first value is a prefix, in any case, and then a secret. It takes the same time wherever that differs. */
+    public boolean hasSecret(String lowerCaseName, String lowerCasePrefix, byte[] secret) {
+        int from = valueFrom(lowerCaseName);
+        int secretFrom = from + lowerCasePrefix.length();
+        return from >= 0
+                && Ascii.equalsInConstantTime(bytes, secretFrom, valueTo(from), secret)
+                && Ascii.equalsIgnoreCase(bytes, from, secretFrom, lowerCasePrefix);
+    }
+
+    private int valueFrom(String lowerCaseName) {
+        for (int line = lineEnd(targetTo()) + 2; line < bodyStart - 2; line = lineEnd(line) + 2) {
+            int colon = line + lowerCaseName.length();
+            if (colon < bodyStart && bytes[colon] == ':' && Ascii.equalsIgnoreCase(bytes, line, colon, lowerCaseName)) {
+                return Ascii.skipBlanks(bytes, colon + 1, bodyStart);
             }
-            line = end + 2;
         }
-        return null;
+        return -1;
+    }
+
+    private int valueTo(int valueFrom) {
+        return Ascii.trimBlanks(bytes, valueFrom, lineEnd(valueFrom));
+    }
+
+    private int lineEnd(int from) {
+        return Ascii.indexOf(bytes, from, bodyStart, '\r');
     }
 
     /** The body, backed by an array. It is decompressed only here, so a request that is shed never pays for that. */
+    @SuppressWarnings({"ReferenceEquality", "ByteBufferBackingArray"})
     public ByteBuffer body() throws RefusedException {
         if (head.unknownEncoding) {
             throw new RefusedException(Refusal.UNKNOWN_CONTENT_ENCODING);
         }
         if (!head.gzipped) {
-            return ByteBuffer.wrap(bytes, bodyStart, bodyEnd - bodyStart);
+            if (view.array() != bytes) {
+                view = ByteBuffer.wrap(bytes);
+            }
+            return view.clear().position(bodyStart).limit(bodyEnd);
         }
         return gunzip.decompress(bytes, bodyStart, bodyEnd, maxBodyBytes);
     }

@@ -31,12 +31,18 @@ public final class Libc {
             FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
     private static final MethodHandle CALL = LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"));
+    /** For calls that never block. The thread then need not tell the JVM that it leaves Java. */
+    private static final MethodHandle QUICK_CALL =
+            LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"), Linker.Option.critical(false));
+
+    /** Global memory needs no check that it is still alive. */
     private static final ThreadLocal<MemorySegment> ERRNO =
-            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+            ThreadLocal.withInitial(() -> Arena.global().allocate(Linker.Option.captureStateLayout()));
 
     private static final MemorySegment ACCEPT4 = find("accept4");
     private static final MemorySegment RECV = find("recv");
     private static final MemorySegment SEND = find("send");
+    private static final MemorySegment SENDMSG = find("sendmsg");
     private static final MemorySegment SHUTDOWN = find("shutdown");
     private static final MemorySegment CLOSE = find("close");
     private static final MemorySegment SETSOCKOPT = find("setsockopt");
@@ -49,11 +55,15 @@ public final class Libc {
     }
 
     public static int receive(int socket, long address, int length) {
-        return call(RECV, socket, address, length, 0, 0);
+        return quickCall(RECV, socket, address, length, 0);
     }
 
     public static int send(int socket, long address, int length) {
-        return call(SEND, socket, address, length, MSG_NOSIGNAL, 0);
+        return quickCall(SEND, socket, address, length, MSG_NOSIGNAL);
+    }
+
+    static int sendMessage(int socket, long header) {
+        return quickCall(SENDMSG, socket, header, MSG_NOSIGNAL, 0);
     }
 
     public static void shutdown(int socket, int how) {
@@ -85,6 +95,16 @@ public final class Libc {
         MemorySegment errno = ERRNO.get();
         try {
             int result = (int) CALL.invokeExact(function, errno, a, b, c, d, e);
+            return result >= 0 ? result : -errno.get(JAVA_INT, 0);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("cannot call the C library", cause);
+        }
+    }
+
+    private static int quickCall(MemorySegment function, long a, long b, long c, long d) {
+        MemorySegment errno = ERRNO.get();
+        try {
+            int result = (int) QUICK_CALL.invokeExact(function, errno, a, b, c, d, 0L);
             return result >= 0 ? result : -errno.get(JAVA_INT, 0);
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call the C library", cause);

@@ -145,11 +145,14 @@ public final class ClientSocket {
      * @return false if none were sent, or ever will be: the deadline has passed, or earlier bytes are still waiting
      */
     public boolean sendBefore(long deadlineNanos, byte[] bytes, int from, int to) {
-        ByteBuffer wire = unsent == null && System.nanoTime() - deadlineNanos < 0 ? encode(bytes, from, to) : null;
+        long nowNanos = System.nanoTime();
+        ByteBuffer wire = unsent == null && nowNanos - deadlineNanos < 0 ? encode(bytes, from, to) : null;
         if (wire == null) {
             return false;
         }
-        int sentBytes = thread.guard == null ? sendNow(wire) : thread.guard.sendBefore(deadlineNanos, fd, wire);
+        int sentBytes = thread.guard == null
+                ? sendNow(wire)
+                : thread.guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
         if (sentBytes == 0 && tls != null) {
             cut(); // TLS can't skip a record, so nothing more can be said on this connection.
         } else if (sentBytes > 0 && sentBytes < wire.limit()) {

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.PollClock;
-import org.tamberlane.http.guard.DeadlineRing;
+import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Poller;
 
 /** What the sockets of one thread share. */
@@ -13,7 +13,7 @@ public final class SocketThread implements AutoCloseable {
     public final PollClock clock = new PollClock(System.nanoTime());
 
     @Nullable
-    DeadlineRing guard;
+    DeadlineGuard guard;
 
     /** Every byte to or from the kernel passes through here, so it stays in the cache. */
     private ByteBuffer wire = ByteBuffer.allocateDirect(0);
@@ -22,7 +22,7 @@ public final class SocketThread implements AutoCloseable {
 
     /** Has the kernel enforce deadlines, and returns whether it can. Call it on the thread itself. */
     public boolean openGuard() {
-        guard = DeadlineRing.open().orElse(null);
+        guard = DeadlineGuard.open().orElse(null);
         return guard != null;
     }
 

@@ -1,4 +1,4 @@
-package org.tamberlane.http.guard;
+package org.tamberlane.http.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -14,14 +14,13 @@ import java.lang.invoke.VarHandle;
 import java.util.Optional;
 
 /**
- * A small io_uring that runs its operations only inside {@link #enter}, on the thread that opened it. Layouts and numbers
- * are those of linux/io_uring.h. Netty's own ring can't be used for this: it submits when its loop next turns.
+ * A small io_uring whose results nobody reads, for the thread that opened it. Once a timer has fired, the kernel runs what is linked
+ * to it before that thread next leaves the kernel. Layouts and numbers are those of linux/io_uring.h.
  */
 final class IoUring implements AutoCloseable {
     private static final long SYS_IO_URING_SETUP = 425;
     private static final long SYS_IO_URING_ENTER = 426;
     private static final int SETUP_SINGLE_ISSUER = 1 << 12;
-    private static final int SETUP_DEFER_TASKRUN = 1 << 13;
     private static final long ENTER_GETEVENTS = 1;
     private static final long OFF_SQES = 0x10000000L;
     private static final int PROT_READ_WRITE = 3;
@@ -30,15 +29,17 @@ final class IoUring implements AutoCloseable {
     private static final int SQE_BYTES = 64;
     private static final int CQE_BYTES = 16;
 
-    private static final MethodHandle SYSCALL = libc(
-            "syscall",
-            FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
-    private static final MethodHandle MMAP =
-            libc("mmap", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-    private static final MethodHandle MUNMAP = libc("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
-    private static final MethodHandle CLOSE = libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle MMAP = Linker.nativeLinker()
+            .downcallHandle(
+                    Libc.find("mmap"),
+                    FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle SYSCALL = Linker.nativeLinker()
+            .downcallHandle(
+                    Libc.find("syscall"),
+                    FunctionDescriptor.of(
+                            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                    Linker.Option.firstVariadicArg(1));
+    private static final MemorySegment MUNMAP = Libc.find("munmap");
 
     private final int fd;
     private final MemorySegment rings;
@@ -47,20 +48,17 @@ final class IoUring implements AutoCloseable {
     private final int submissionTailAt;
     private final int completionHeadAt;
     private final int completionTailAt;
-    private final int completionsAt;
-    private final int completionEntries;
     private int submissionTail;
-    private int completionHead;
 
     private IoUring(int fd, MemorySegment params) {
         this.fd = fd;
-        completionEntries = params.get(JAVA_INT, 4);
+        int completionEntries = params.get(JAVA_INT, 4);
         submissionHeadAt = params.get(JAVA_INT, 40);
         submissionTailAt = params.get(JAVA_INT, 44);
         int indexesAt = params.get(JAVA_INT, 64);
         completionHeadAt = params.get(JAVA_INT, 80);
         completionTailAt = params.get(JAVA_INT, 84);
-        completionsAt = params.get(JAVA_INT, 100);
+        int completionsAt = params.get(JAVA_INT, 100);
         rings = map(Math.max(indexesAt + ENTRIES * Integer.BYTES, completionsAt + completionEntries * CQE_BYTES), 0);
         submissions = map(ENTRIES * SQE_BYTES, OFF_SQES);
         for (int i = 0; i < ENTRIES; i++) {
@@ -68,80 +66,51 @@ final class IoUring implements AutoCloseable {
         }
     }
 
-    /** Empty where the kernel is older than 6.1 or forbids io_uring. Call it on Linux only. */
+    /** Empty where the kernel is older than 6.0 or forbids io_uring. */
     static Optional<IoUring> open() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment params = arena.allocate(120, 8);
-            params.set(JAVA_INT, 8, SETUP_SINGLE_ISSUER | SETUP_DEFER_TASKRUN);
+            params.set(JAVA_INT, 8, SETUP_SINGLE_ISSUER);
             long fd = syscall(SYS_IO_URING_SETUP, ENTRIES, params.address(), 0, 0);
             return fd < 0 ? Optional.empty() : Optional.of(new IoUring((int) fd, params));
         }
     }
 
     /** Queues an operation. The arguments are the fields of {@code io_uring_sqe}. */
-    void queue(byte opcode, byte flags, int target, long offset, long address, int length, int opFlags, long userData) {
+    void queue(byte opcode, byte flags, int target, long address, int length, int opFlags, long userData) {
         long at = (long) (submissionTail++ & (ENTRIES - 1)) * SQE_BYTES;
         submissions.set(JAVA_BYTE, at, opcode);
         submissions.set(JAVA_BYTE, at + 1, flags);
         submissions.set(JAVA_INT, at + 4, target);
-        submissions.set(JAVA_LONG, at + 8, offset);
         submissions.set(JAVA_LONG, at + 16, address);
         submissions.set(JAVA_INT, at + 24, length);
         submissions.set(JAVA_INT, at + 28, opFlags);
         submissions.set(JAVA_LONG, at + 32, userData);
     }
 
-    /**
-     * Submits what is queued and runs it until {@code completions} are ready or a signal arrives.
-     *
-     * @return false if the kernel did not take everything; what it left is dropped
-     */
-    boolean enter(int completions) {
+    /** Submits what is queued. Returns false if the kernel did not take everything; what it left is dropped. */
+    boolean submit() {
+        rings.set(JAVA_INT, completionHeadAt, rings.get(JAVA_INT, completionTailAt));
         VarHandle.releaseFence();
         rings.set(JAVA_INT, submissionTailAt, submissionTail);
-        int queued = submissionTail - rings.get(JAVA_INT, submissionHeadAt);
-        syscall(SYS_IO_URING_ENTER, fd, queued, completions, ENTER_GETEVENTS);
+        syscall(SYS_IO_URING_ENTER, fd, submissionTail - rings.get(JAVA_INT, submissionHeadAt), 0, ENTER_GETEVENTS);
         int taken = rings.get(JAVA_INT, submissionHeadAt);
         boolean tookAll = taken == submissionTail;
         submissionTail = taken;
         return tookAll;
     }
 
-    boolean hasCompletion() {
-        return completionHead != rings.get(JAVA_INT, completionTailAt);
-    }
-
-    long completionUserData() {
-        return rings.get(JAVA_LONG, completionAt());
-    }
-
-    /** Removes the oldest completion and returns its result. */
-    int takeCompletion() {
-        int result = rings.get(JAVA_INT, completionAt() + 8);
-        rings.set(JAVA_INT, completionHeadAt, ++completionHead);
-        return result;
-    }
-
-    private long completionAt() {
-        return completionsAt + (long) (completionHead & (completionEntries - 1)) * CQE_BYTES;
-    }
-
     @Override
     public void close() {
-        try {
-            int _ = (int) MUNMAP.invokeExact(rings, rings.byteSize());
-            int _ = (int) MUNMAP.invokeExact(submissions, submissions.byteSize());
-            int _ = (int) CLOSE.invokeExact(fd);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot close the io_uring", e);
-        }
+        Libc.call(MUNMAP, rings.address(), rings.byteSize(), 0, 0, 0);
+        Libc.call(MUNMAP, submissions.address(), submissions.byteSize(), 0, 0, 0);
+        Libc.close(fd);
     }
 
     private MemorySegment map(long bytes, long offset) {
         MemorySegment mapped;
         try {
-            mapped = (MemorySegment)
-                    MMAP.invokeExact(MemorySegment.NULL, bytes, PROT_READ_WRITE, MAP_SHARED, fd, offset);
+            mapped = (MemorySegment) MMAP.invokeExact(0L, bytes, PROT_READ_WRITE, MAP_SHARED, fd, offset);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call mmap", e);
         }
@@ -157,10 +126,5 @@ final class IoUring implements AutoCloseable {
         } catch (Throwable e) {
             throw new IllegalStateException("cannot make system call " + number, e);
         }
-    }
-
-    private static MethodHandle libc(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 }
