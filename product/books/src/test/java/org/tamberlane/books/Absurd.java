@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /** Finds a record's fields by reflection, so that a field which is added later gets absurd values too. */
 final class Absurd {
@@ -25,6 +27,10 @@ final class Absurd {
                     case Boolean flag -> List.of(!flag);
                     case String _ -> List.of("", "\0\uD800", "x".repeat(70_000));
                     case Enum<?> choice -> List.of(choice.getDeclaringClass().getEnumConstants());
+                    case PackedNotices notices ->
+                        variantsOfList(notices).stream()
+                                .map(each -> PackedNotices.of((List<Notice>) each))
+                                .toList();
                     case List<?> list -> variantsOfList(list);
                     case Record record -> variantsOfRecord(record);
                     case null, default -> List.of();

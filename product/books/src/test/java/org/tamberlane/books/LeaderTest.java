@@ -221,7 +221,7 @@ class LeaderTest {
         var win = new Notice(Notice.Kind.WIN, story.holder().want(1).bid(), 1, 0);
         pollFor(2_000, true);
         leader.receive("broker", new Notices(0, 1, List.of(win)));
-        assertThat(pollFor(70, true)).isEmpty();
+        assertThat(pollFor(90, true)).isEmpty();
         assertThat(pollFor(10, true)).hasAtLeastOneElementOfType(Command.Settle.class);
 
         leader.receive("broker", new Notices(0, 2, Collections.nCopies(2_000, win)));

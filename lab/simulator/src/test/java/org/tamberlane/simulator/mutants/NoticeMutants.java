@@ -110,8 +110,8 @@ final class NoticeMutants {
                                 "a new process claims the spool that it inherits",
                                 new Edit(
                                         "escrow/notice/DueWins",
-                                        "bid.stampMillis() >= unlapsedMillis",
-                                        "fromMillis != 0 && bid.stampMillis() >= unlapsedMillis"))
+                                        "win.stampMillis() >= unlapsedMillis",
+                                        "fromMillis != 0 && win.stampMillis() >= unlapsedMillis"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.DRAIN),
                 new Mutant(
                                 "a spooled win goes on record past the horizon",

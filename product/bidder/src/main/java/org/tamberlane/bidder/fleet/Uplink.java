@@ -156,7 +156,8 @@ public final class Uplink implements AutoCloseable {
     private void send(String broker, Message message) {
         Dialer dialer = connected(broker);
         if (dialer != null) {
-            dialer.send(Wire.encode(message));
+            dialer.send(Wire.encode(
+                    message, wallets.get(message.shard()).newestTerms().format()));
         }
     }
 

@@ -15,7 +15,10 @@ import org.tamberlane.escrow.message.Message;
 final class EntryFlow {
     private static final long SHORTEST_GAP_NANOS = 20 * Terms.NANOS_PER_MILLI;
     private static final long BUSY_GAP_NANOS = 40 * Terms.NANOS_PER_MILLI;
-    private static final long LONGEST_GAP_NANOS = 80 * Terms.NANOS_PER_MILLI;
+
+    /** Just under the replicas' heartbeat, which an entry makes needless. */
+    private static final long LONGEST_GAP_NANOS = 100 * Terms.NANOS_PER_MILLI;
+
     private static final int WINS_WORTH_AN_ENTRY = 2_000;
     private static final int REPORTS_PER_WIN = 10;
 
@@ -49,6 +52,7 @@ final class EntryFlow {
 
     EntryFlow(long nowNanos) {
         electedNanos = nowNanos;
+        tickedNanos = nowNanos;
         lastEntryNanos = nowNanos - LONGEST_GAP_NANOS;
     }
 
@@ -62,9 +66,13 @@ final class EntryFlow {
     }
 
     boolean isDue(long nowNanos) {
+        return inFlight.size() < MOST_ENTRIES_IN_FLIGHT && nowNanos - dueNanos() >= 0;
+    }
+
+    /** When the next entry is due, unless more arrives first. It may have passed. */
+    long dueNanos() {
         long usualGapNanos = winsWaiting >= WINS_WORTH_AN_ENTRY ? BUSY_GAP_NANOS : LONGEST_GAP_NANOS;
-        return inFlight.size() < MOST_ENTRIES_IN_FLIGHT
-                && nowNanos - lastEntryNanos >= (leftWork || isNew(nowNanos) ? SHORTEST_GAP_NANOS : usualGapNanos);
+        return lastEntryNanos + (leftWork || isNew(tickedNanos) ? SHORTEST_GAP_NANOS : usualGapNanos);
     }
 
     /** How long an entry takes to commit when the log has no queue. */

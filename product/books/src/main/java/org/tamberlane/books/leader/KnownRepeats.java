@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.NoticeCursor;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * The wins of a batch that the books have already, and that could change nothing. The leader leaves them out of the log, so
@@ -18,8 +18,8 @@ import org.tamberlane.escrow.message.Receipt;
 final class KnownRepeats {
     static final KnownRepeats NONE = new KnownRepeats(new BitSet());
 
-    /** Most batches of new wins have none to speak of, so a few of their wins are tried first. */
-    private static final int SAMPLES = 4;
+    /** Most batches of new wins have none to speak of, so only their first few are tried at first. */
+    private static final int SAMPLES = 6;
 
     private final BitSet places;
 
@@ -29,29 +29,29 @@ final class KnownRepeats {
 
     /** A batch of nothing else is logged empty, so that it takes its turn and its receipts tell how long that is. */
     static KnownRepeats in(Notices batch, ShardState state) {
-        List<Notice> wins = batch.notices();
-        int stride = Math.ceilDiv(wins.size(), SAMPLES);
-        if (!batch.isForwarded()
-                && IntStream.iterate(wins.size() - 1, place -> place >= 0, place -> place - stride)
-                        .noneMatch(place -> state.isMereRepeat(wins.get(place)))) {
-            return NONE;
-        }
         var places = new BitSet();
-        IntStream.range(0, wins.size())
-                .filter(place -> state.isMereRepeat(wins.get(place)))
-                .forEach(places::set);
-        return new KnownRepeats(places);
+        int tried = batch.hasOnlyLosses()
+                ? 0
+                : batch.isForwarded() ? batch.notices().size() : SAMPLES;
+        NoticeCursor win = batch.notices().cursor();
+        for (int place = 0; (place < tried || !places.isEmpty()) && win.next(); place++) {
+            places.set(place, state.isMereRepeat(win.notice()));
+        }
+        return places.isEmpty() ? NONE : new KnownRepeats(places);
     }
 
     Notices leaveOutOf(Notices batch) {
         if (places.isEmpty()) {
             return batch;
         }
-        List<Notice> rest = IntStream.range(0, batch.notices().size())
-                .filter(place -> !places.get(place))
-                .mapToObj(batch.notices()::get)
-                .toList();
-        return new Notices(batch.shard(), batch.batch(), rest);
+        var rest = new PackedNotices.Packer();
+        NoticeCursor win = batch.notices().cursor();
+        for (int place = 0; win.next(); place++) {
+            if (!places.get(place)) {
+                rest.add(win);
+            }
+        }
+        return new Notices(batch.shard(), batch.batch(), rest.finish());
     }
 
     /** The receipts of the whole batch, from those of the rest. */

@@ -34,7 +34,7 @@ import org.tamberlane.escrow.message.Outbox;
  * the thread that owns the books.
  */
 public final class Leader {
-    /** How often to call {@link #poll}. */
+    /** There is no use in calling {@link #poll} more often. */
     public static final long POLL_NANOS = 10 * Terms.NANOS_PER_MILLI;
 
     /** With nothing else to log, ledger time advances in steps of this length. */
@@ -136,6 +136,11 @@ public final class Leader {
             proposed(entry, items, nowNanos);
         }
         return entry;
+    }
+
+    /** When to call {@link #poll} again, after a call at {@code nowNanos}. Thousands of wins make an entry due sooner. */
+    public long nextPollNanos(long nowNanos) {
+        return nowNanos + Math.max(POLL_NANOS, flow.dueNanos() - nowNanos);
     }
 
     /** Sends the answers among an applied entry's results. Its wins must be in the log on a quorum's disks. */

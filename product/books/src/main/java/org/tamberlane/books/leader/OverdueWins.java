@@ -90,8 +90,7 @@ final class OverdueWins {
         // In young books the horizon has yet to reach the first stamp.
         long beforeMillis = CONCERN_MILLIS
                 + (oldestMillis > 0 ? oldestMillis : state.timeline().ledgerMillis() - horizonMillis);
-        return batch.isForwarded()
-                && batch.notices().stream().anyMatch(win -> win.bid().stampMillis() < beforeMillis);
+        return batch.isForwarded() && batch.notices().oldestStampMillis() < beforeMillis;
     }
 
     /** Takes a batch, or drops it if too many are waiting. */

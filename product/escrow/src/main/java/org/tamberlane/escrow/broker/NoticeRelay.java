@@ -9,11 +9,11 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 import org.tamberlane.escrow.notice.NoticeSender;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * Merges one lane of the bidders' batches for the leader, and splits the receipts again. What the window has no room for
@@ -32,7 +32,7 @@ final class NoticeRelay {
 
     private record Id(String bidder, long batch) {}
 
-    private record Part(Id id, List<Notice> notices, long arrivedNanos) {}
+    private record Part(Id id, PackedNotices notices, long arrivedNanos) {}
 
     private final int shard;
     private final Rules rules;
@@ -105,19 +105,19 @@ final class NoticeRelay {
     private void send(int least, long nowNanos) {
         while (leader != null && waiting.notices() >= least && sender.hasRoom()) {
             List<Part> parts = new ArrayList<>();
-            List<Notice> notices = new ArrayList<>();
+            int notices = 0;
             int enough = Math.min(rules.batch, Math.ceilDiv(sender.window().size(), BATCHES_PER_WINDOW));
-            while (notices.size() < enough && !waiting.isEmpty()) {
+            while (notices < enough && !waiting.isEmpty()) {
                 Part part = waiting.remove();
                 if (isStale(part.arrivedNanos, nowNanos)) {
                     held.remove(part.id);
                 } else {
                     parts.add(part);
-                    notices.addAll(part.notices);
+                    notices += part.notices.size();
                 }
             }
             if (!parts.isEmpty()) {
-                sender.send(notices, parts, leader, nowNanos);
+                sender.send(PackedNotices.join(parts.stream().map(Part::notices).toList()), parts, leader, nowNanos);
             }
         }
     }

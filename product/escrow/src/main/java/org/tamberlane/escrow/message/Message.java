@@ -3,6 +3,7 @@ package org.tamberlane.escrow.message;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * Everything that nodes say to each other about money. The same messages run between bidder and broker and between
@@ -113,15 +114,18 @@ public sealed interface Message {
     }
 
     /** Up: wins and final losses to commit. The sender repeats them until it has their receipts. */
-    record Notices(int shard, long batch, List<Notice> notices) implements Message {
+    record Notices(int shard, long batch, PackedNotices notices) implements Message {
+        public Notices(int shard, long batch, List<Notice> notices) {
+            this(shard, batch, PackedNotices.of(notices));
+        }
 
         public boolean hasOnlyLosses() {
-            return notices.stream().allMatch(notice -> notice.kind() == Notice.Kind.FINAL_LOSS);
+            return notices.losses() == notices.size();
         }
 
         /** Whether it comes from a spool. */
         public boolean isForwarded() {
-            return !notices.isEmpty() && notices.getFirst().custody().forwarded();
+            return notices.isForwarded();
         }
     }
 

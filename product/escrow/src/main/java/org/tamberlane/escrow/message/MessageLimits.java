@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.message;
 
-import java.nio.charset.StandardCharsets;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
@@ -14,8 +13,9 @@ public final class MessageLimits {
     /** A broker adds a bidder's batch to a few dozen notices of others, or to a few thousand losses. */
     public static final long BROKERS_NOTICES_BYTES = 6_000_000;
 
+    public static final int LONGEST_NAME = 100;
+
     private static final long BIDDERS_NOTICES_BYTES = 4_800_000;
-    private static final int LONGEST_NAME = 100;
     private static final int MOST_TEXT_BYTES_OF_A_WIN = 4_000;
     private static final int MOST_TEXT_BYTES_OF_A_LOSS = 100;
     private static final int MOST_OTHER_BYTES_OF_A_NOTICE = 160;
@@ -35,11 +35,12 @@ public final class MessageLimits {
 
     /** No fewer than it takes to encode. */
     public static long bytesOf(Notices batch) {
-        long bytes = 0;
-        for (Notice notice : batch.notices()) {
-            bytes += MOST_OTHER_BYTES_OF_A_NOTICE + textBytesOf(notice.bid());
-        }
-        return bytes;
+        return (long) MOST_OTHER_BYTES_OF_A_NOTICE * batch.notices().size()
+                + batch.notices().textBytes();
+    }
+
+    public static int mostTextBytes(boolean ofLoss) {
+        return ofLoss ? MOST_TEXT_BYTES_OF_A_LOSS : MOST_TEXT_BYTES_OF_A_WIN;
     }
 
     private static boolean admit(Message message, long mostNoticesBytes) {
@@ -54,30 +55,18 @@ public final class MessageLimits {
             case Claims claims ->
                 claims.largest().size() <= Claims.MOST_LISTED
                         && claims.bids().size() <= Claims.MOST_LISTED
-                        && claims.bids().stream().allMatch(bid -> textBytesOf(bid) == 0)
+                        && claims.bids().stream().allMatch(MessageLimits::hasNoText)
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
-                bytesOf(batch) <= mostNoticesBytes && batch.notices().stream().allMatch(MessageLimits::admit);
+                bytesOf(batch) <= mostNoticesBytes && batch.notices().textsFit();
             default -> true;
         };
     }
 
-    private static boolean admit(Notice notice) {
-        boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
-        return notice.bid().exchange().length() <= LONGEST_NAME
-                && textBytesOf(notice.bid()) <= (isLoss ? MOST_TEXT_BYTES_OF_A_LOSS : MOST_TEXT_BYTES_OF_A_WIN);
-    }
-
-    private static int textBytesOf(Bid bid) {
-        return bytesOf(bid.exchange()) + bytesOf(bid.creative()) + bytesOf(bid.requestId()) + bytesOf(bid.impId());
-    }
-
-    private static int bytesOf(String text) {
-        for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) >= 0x80) {
-                return text.getBytes(StandardCharsets.UTF_8).length;
-            }
-        }
-        return text.length();
+    private static boolean hasNoText(Bid bid) {
+        return bid.exchange().isEmpty()
+                && bid.creative().isEmpty()
+                && bid.requestId().isEmpty()
+                && bid.impId().isEmpty();
     }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /** A bidder's batches of wins, or of losses, whose senders wait for an answer. The control thread owns it. */
 final class AwaitedNotices {
@@ -14,7 +14,7 @@ final class AwaitedNotices {
     private static final long LONGEST_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     static final class Batch {
-        final List<Notice> notices;
+        final PackedNotices notices;
         final Senders senders;
         final long takenNanos;
         /** How many notices were awaited once it had been taken. */

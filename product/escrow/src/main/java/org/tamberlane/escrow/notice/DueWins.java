@@ -13,7 +13,8 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeCursor;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /** One count, by taker, of the uncommitted wins whose period can close while claims under a stamp stand. */
 final class DueWins {
@@ -33,6 +34,7 @@ final class DueWins {
 
     private final Map<Long, Due> byTaker = new LinkedHashMap<>();
     private final Set<Win> counted = new HashSet<>();
+    private final NoticeCursor win = new NoticeCursor();
     private final long openFromMillis;
     private final long dueMillis;
 
@@ -50,18 +52,17 @@ final class DueWins {
      *
      * @param fromMillis what this returned for the batch before, or {@link #UNCOUNTED}
      */
-    long count(List<Notice> wins, long fromMillis) {
+    long count(PackedNotices wins, long fromMillis) {
         long unlapsedMillis = fromMillis == UNCOUNTED ? openFromMillis : fromMillis;
-        for (Notice win : wins) {
-            Bid bid = win.bid();
-            long taker = win.custody().taker();
-            if (bid.stampMillis() >= unlapsedMillis
-                    && bid.stampMillis() <= dueMillis
-                    && counted.add(new Win(taker, bid.lease(), bid.thread(), bid.number()))) {
-                Due due = of(taker);
-                due.nanoUsdByAccount.merge(AccountId.of(bid), bid.reservedNanoUsd(), Claim::sum);
+        for (win.over(wins); wins.oldestStampMillis() <= dueMillis && win.next(); ) {
+            if (win.stampMillis() >= unlapsedMillis
+                    && win.stampMillis() <= dueMillis
+                    && counted.add(new Win(win.taker(), win.lease(), win.thread(), win.number()))) {
+                Due due = of(win.taker());
+                var account = new AccountId(Terms.brokerLease(win.lease()), win.campaign(), win.generation());
+                due.nanoUsdByAccount.merge(account, win.reservedNanoUsd(), Claim::sum);
                 if (due.bids.size() <= Claims.MOST_LISTED) {
-                    due.bids.add(bid.forLoss());
+                    due.bids.add(win.notice().bid().forLoss());
                 }
             }
         }

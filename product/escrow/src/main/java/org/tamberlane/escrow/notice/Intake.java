@@ -3,11 +3,12 @@ package org.tamberlane.escrow.notice;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeCommitter.Sender;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
- * Gathers the notices that any thread adds into batches for the control thread. A message costs as much as dozens of
+ * Packs the notices that any thread adds into batches for the control thread. A message costs as much as dozens of
  * notices, so a small batch waits until the last one is old enough.
  */
 final class Intake {
@@ -16,10 +17,12 @@ final class Intake {
 
     private static final int WORTH_A_MESSAGE = 100;
 
-    record Batch(List<Notice> notices, Senders senders) {}
+    record Batch(PackedNotices notices, Senders senders) {}
 
     private final long gapNanos;
     private List<Batch> gathered = new ArrayList<>();
+    private final PackedNotices.Packer packer = new PackedNotices.Packer();
+    private Senders senders = new Senders();
     private int size;
     private Custody custody;
     private long nextSmallNanos = Long.MIN_VALUE;
@@ -29,12 +32,13 @@ final class Intake {
         this.custody = custody;
     }
 
-    synchronized void add(Notice notice, Sender sender, int ticket) {
-        if (size++ % MOST_IN_BATCH == 0) {
-            gathered.add(new Batch(new ArrayList<>(), new Senders()));
+    synchronized void add(NoticeFields notice, Sender sender, int ticket) {
+        packer.add(notice.setCustody(custody));
+        senders.add(sender, ticket);
+        size++;
+        if (packer.size() == MOST_IN_BATCH) {
+            finishBatch();
         }
-        gathered.getLast().notices.add(notice.in(custody));
-        gathered.getLast().senders.add(sender, ticket);
     }
 
     /** The batches that are due, which are all of them in a {@code hurry}. Later notices are taken in {@code next}. */
@@ -43,10 +47,18 @@ final class Intake {
         if (size < (hurry || nowNanos >= nextSmallNanos ? 1 : WORTH_A_MESSAGE)) {
             return List.of();
         }
+        if (packer.size() > 0) {
+            finishBatch();
+        }
         List<Batch> due = gathered;
         gathered = new ArrayList<>();
         size = 0;
         nextSmallNanos = nowNanos + gapNanos;
         return due;
+    }
+
+    private void finishBatch() {
+        gathered.add(new Batch(packer.finish(), senders));
+        senders = new Senders();
     }
 }

@@ -11,6 +11,8 @@ import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * Gets one shard's notices committed, and tells each sender how that went. It never drops a win. One that has no receipt in
@@ -91,14 +93,18 @@ public final class NoticeCommitter {
     }
 
     /** It takes any win, so the caller must hold further ones back while it {@link #isFull}. */
-    public void submit(Notice notice, Sender sender, int ticket) {
-        boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
+    public void submit(NoticeFields notice, Sender sender, int ticket) {
+        boolean isLoss = notice.isLoss();
         if (isLoss && inMemory.get() >= SHED_LOSSES_AT) {
             sender.answer(ticket, NoticeOutcome.UNSAVED);
         } else {
             inMemory.incrementAndGet();
             (isLoss ? newLosses : newWins).add(notice, sender, ticket);
         }
+    }
+
+    public void submit(Notice notice, Sender sender, int ticket) {
+        submit(new NoticeFields().set(notice), sender, ticket);
     }
 
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
@@ -200,7 +206,8 @@ public final class NoticeCommitter {
             if (next.isEmpty()) {
                 return;
             }
-            forwarder.send(next.stream().flatMap(batch -> batch.wins.stream()).toList(), next, broker, tickNanos);
+            forwarder.send(
+                    PackedNotices.join(next.stream().map(batch -> batch.wins).toList()), next, broker, tickNanos);
         }
     }
 

@@ -18,8 +18,7 @@ public final class NoticeQueue<T> {
 
     /** The batch must not be empty. */
     public void add(Notices batch, T item) {
-        long stampMillis =
-                batch.isForwarded() ? 0 : batch.notices().getFirst().custody().takenStampMillis();
+        long stampMillis = batch.isForwarded() ? 0 : batch.notices().takenStampMillis();
         waiting.add(new Waiting<>(item, batch.notices().size(), stampMillis, arrivals++));
         notices += batch.notices().size();
     }

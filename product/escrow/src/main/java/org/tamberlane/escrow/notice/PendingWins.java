@@ -18,6 +18,7 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * The wins that got no receipt in time, each once, until they are on record. They are offered to the ledger and to the
@@ -32,14 +33,14 @@ final class PendingWins {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     static final class Batch {
-        final List<Notice> wins;
+        final PackedNotices wins;
         private final long position;
         private long claimFromMillis;
         /** Null while only memory has it. */
         private @Nullable Segment segment;
 
         private Batch(List<Notice> wins, long position, long claimFromMillis) {
-            this.wins = wins;
+            this.wins = PackedNotices.of(wins);
             this.position = position;
             this.claimFromMillis = claimFromMillis;
         }
@@ -115,8 +116,8 @@ final class PendingWins {
     }
 
     /** Keeps those of the wins that it does not have, and tells the senders whether all have reached the disk. */
-    void add(List<Notice> wins, Senders senders, long claimFromMillis, long nowNanos) {
-        List<Notice> fresh = wins.stream()
+    void add(PackedNotices wins, Senders senders, long claimFromMillis, long nowNanos) {
+        List<Notice> fresh = wins.unpack().stream()
                 .filter(win -> contents.add(Content.of(win)))
                 .map(asForwarded)
                 .toList();
@@ -191,7 +192,7 @@ final class PendingWins {
     }
 
     private void forget(Batch batch) {
-        batch.wins.forEach(win -> contents.remove(Content.of(win)));
+        batch.wins.unpack().forEach(win -> contents.remove(Content.of(win)));
         if (batch.segment == null) {
             unsavedWins -= batch.wins.size();
         } else {
@@ -228,7 +229,9 @@ final class PendingWins {
         open = segment;
         appending = true;
         appendedNanos = nowNanos;
-        disk.append(segment.number, group.stream().map(batch -> batch.wins).toList())
+        disk.append(
+                        segment.number,
+                        group.stream().<List<Notice>>map(batch -> batch.wins).toList())
                 .whenComplete((_, failure) -> {
                     appending = false;
                     refused = failure != null;
@@ -276,8 +279,10 @@ final class PendingWins {
                 && segment.unsent.size() == segment.batches.size()) {
             for (Batch batch : segment.batches) {
                 forget(batch);
-                batch.wins.forEach(win ->
-                        sumsOf(win).merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum));
+                batch.wins
+                        .unpack()
+                        .forEach(win -> sumsOf(win)
+                                .merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum));
             }
             segment.batches.clear();
             segment.unsent.clear();

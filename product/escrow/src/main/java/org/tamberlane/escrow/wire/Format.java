@@ -83,6 +83,9 @@ public final class Format {
     /** The bids of a new win window are stamped from a period of their own. */
     public static final int WINDOW_PERIODS = 5;
 
+    /** A batch of notices may be several runs, so that it is passed on as the bytes that its bidders packed. */
+    public static final int JOINED_RUNS = 5;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 5;
 

@@ -19,97 +19,156 @@ public final class IdRun {
     private static final int UUID_LENGTH = 36;
     private static final int[] UUID_DASHES = {8, 13, 18, 23};
     private static final int[] UUID_PLACES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-    private static final String LOWER_DIGITS = "0123456789abcdef";
-    private static final String UPPER_DIGITS = "0123456789ABCDEF";
+    private static final byte[] LOWER_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] UPPER_DIGITS = "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII);
     private static final int LOWER_LETTER = 16;
     private static final int UPPER_LETTER = 32;
-    private static final byte[] DIGITS = new byte[128];
+    private static final byte[] DIGITS = new byte[256];
 
     static {
         Arrays.fill(DIGITS, (byte) -1);
         for (int value = 0; value < 16; value++) {
-            DIGITS[LOWER_DIGITS.charAt(value)] = (byte) (value | (value > 9 ? LOWER_LETTER : 0));
-            DIGITS[UPPER_DIGITS.charAt(value)] = (byte) (value | (value > 9 ? UPPER_LETTER : 0));
+            DIGITS[LOWER_DIGITS[value]] = (byte) (value | (value > 9 ? LOWER_LETTER : 0));
+            DIGITS[UPPER_DIGITS[value]] = (byte) (value | (value > 9 ? UPPER_LETTER : 0));
         }
     }
 
-    private String last = "";
+    /** The last id that was not in digits. */
+    private byte[] last = new byte[UUID_LENGTH];
+
+    private int lastLength;
+
+    /** An id's digits, spelled out by a reader or packed by a writer. */
+    private byte[] digits = new byte[UUID_LENGTH];
+
+    private final TextRange own = new TextRange();
+
+    void restart() {
+        lastLength = 0;
+    }
 
     public void write(WireWriter out, String id) {
-        if (writeDigits(out, id)) {
-            return;
-        }
-        int shared = 0;
-        int most = Math.min(MOST_SHARED, Math.min(id.length(), last.length()));
-        while (shared < most && id.charAt(shared) == last.charAt(shared) && !Character.isSurrogate(id.charAt(shared))) {
-            shared++;
-        }
-        out.number(SHARING + shared).text(id.substring(shared));
-        last = id;
+        write(out, own.set(id));
     }
 
     public String read(WireReader in) {
+        read(in, own);
+        return own.toString();
+    }
+
+    void write(WireWriter out, TextRange id) {
+        if (writeDigits(out, id)) {
+            return;
+        }
+        int same = Arrays.mismatch(id.bytes, id.from, id.to, last, 0, lastLength);
+        int sameBytes = same < 0 ? lastLength : same;
+        int chars = 0;
+        int shared = 0;
+        while (chars < MOST_SHARED
+                && shared < sameBytes
+                && endOfChar(shared) <= sameBytes
+                && !isTwoChars(last[shared])) {
+            shared = endOfChar(shared);
+            chars++;
+        }
+        out.number(SHARING + chars).number(id.length() - shared).raw(id.bytes, id.from + shared, id.to);
+        keep(0, id);
+    }
+
+    /** The id is valid until the next call. */
+    void read(WireReader in, TextRange id) {
         int form = in.index();
+        in.text(id);
         if (form < SHARING) {
-            return spell(in.bytes(), form);
+            spell(id, form);
+            return;
         }
-        if (form - SHARING > Math.min(MOST_SHARED, last.length())) {
-            throw new MalformedException("an id shares more than the last one has");
+        int shared = 0;
+        for (int chars = 0; chars < form - SHARING; chars++) {
+            if (chars == MOST_SHARED || shared == lastLength) {
+                throw new MalformedException("an id shares more than the last one has");
+            }
+            shared = endOfChar(shared);
         }
-        last = last.substring(0, form - SHARING).concat(in.text());
-        return last;
+        keep(shared, id);
+        id.set(last, 0, lastLength);
+    }
+
+    private void keep(int shared, TextRange rest) {
+        lastLength = shared + rest.length();
+        if (lastLength > last.length) {
+            last = Arrays.copyOf(last, lastLength);
+        }
+        System.arraycopy(rest.bytes, rest.from, last, shared, rest.length());
+    }
+
+    private int endOfChar(int start) {
+        int end = start + 1;
+        while (end < lastLength && end < start + 4 && (last[end] & 0xC0) == 0x80) {
+            end++;
+        }
+        return end;
+    }
+
+    private static boolean isTwoChars(byte first) {
+        return (first & 0xF8) == 0xF0;
     }
 
     /** Writes nothing, and says so, unless the id is whole bytes in hexadecimal digits of one case. */
-    private static boolean writeDigits(WireWriter out, String id) {
+    private boolean writeDigits(WireWriter out, TextRange id) {
         boolean dashed = hasDashesOfUuid(id);
-        if (!dashed && (id.length() < LEAST_DIGITS || id.length() % 2 != 0 || digit(id.charAt(0)) < 0)) {
+        if (!dashed && (id.length() < LEAST_DIGITS || id.length() % 2 != 0 || digit(id, 0) < 0)) {
             return false;
         }
-        byte[] bytes = new byte[dashed ? UUID_BYTES : id.length() / 2];
+        int length = dashed ? UUID_BYTES : id.length() / 2;
+        digits = length > digits.length ? new byte[length] : digits;
         // Random digits would defeat any branch on their kind, so the kinds are gathered as bits.
         int kinds = 0;
-        for (int i = 0; i < bytes.length; i++) {
+        for (int i = 0; i < length; i++) {
             int at = dashed ? UUID_PLACES[i] : 2 * i;
-            int high = digit(id.charAt(at));
-            int low = digit(id.charAt(at + 1));
-            bytes[i] = (byte) ((high << 4) | (low & 0xF));
+            int high = digit(id, at);
+            int low = digit(id, at + 1);
+            digits[i] = (byte) ((high << 4) | (low & 0xF));
             kinds |= high | low;
         }
         if (kinds < 0 || (kinds & (LOWER_LETTER | UPPER_LETTER)) == (LOWER_LETTER | UPPER_LETTER)) {
             return false;
         }
-        out.number((dashed ? DASHED : 0) | ((kinds & UPPER_LETTER) != 0 ? UPPER_CASE : 0))
-                .bytes(bytes);
+        out.number((dashed ? DASHED : 0) | ((kinds & UPPER_LETTER) != 0 ? UPPER_CASE : 0));
+        out.number(length).raw(digits, 0, length);
         return true;
     }
 
     /** Its value, with a bit for the case of a letter, or -1. */
-    private static int digit(char character) {
-        return character < DIGITS.length ? DIGITS[character] : -1;
+    private static int digit(TextRange id, int place) {
+        return DIGITS[id.bytes[id.from + place] & 0xFF];
     }
 
-    private static boolean hasDashesOfUuid(String id) {
+    private static boolean hasDashesOfUuid(TextRange id) {
         boolean has = id.length() == UUID_LENGTH;
         for (int dash : UUID_DASHES) {
-            has = has && id.charAt(dash) == '-';
+            has = has && id.bytes[id.from + dash] == '-';
         }
         return has;
     }
 
-    private static String spell(byte[] bytes, int form) {
+    private void spell(TextRange id, int form) {
         boolean dashed = (form & DASHED) != 0;
-        if (dashed && bytes.length != UUID_BYTES) {
-            throw new MalformedException("a UUID of " + bytes.length + " bytes");
+        if (dashed && id.length() != UUID_BYTES) {
+            throw new MalformedException("a UUID of " + id.length() + " bytes");
         }
-        String digits = (form & UPPER_CASE) == 0 ? LOWER_DIGITS : UPPER_DIGITS;
-        byte[] text = new byte[dashed ? UUID_LENGTH : 2 * bytes.length];
-        Arrays.fill(text, (byte) '-');
-        for (int i = 0; i < bytes.length; i++) {
+        byte[] letters = (form & UPPER_CASE) == 0 ? LOWER_DIGITS : UPPER_DIGITS;
+        int length = dashed ? UUID_LENGTH : 2 * id.length();
+        digits = length > digits.length ? new byte[length] : digits;
+        for (int dash : UUID_DASHES) {
+            digits[dash] = '-';
+        }
+        for (int i = 0; i < id.length(); i++) {
             int at = dashed ? UUID_PLACES[i] : 2 * i;
-            text[at] = (byte) digits.charAt((bytes[i] >> 4) & 0xF);
-            text[at + 1] = (byte) digits.charAt(bytes[i] & 0xF);
+            byte both = id.bytes[id.from + i];
+            digits[at] = letters[(both >> 4) & 0xF];
+            digits[at + 1] = letters[both & 0xF];
         }
-        return new String(text, StandardCharsets.ISO_8859_1);
+        id.set(digits, 0, length);
     }
 }

@@ -1,7 +1,10 @@
 package org.tamberlane.escrow.wire;
 
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
+import static org.tamberlane.escrow.wire.NoticeFields.HAS_TEXTS;
+import static org.tamberlane.escrow.wire.NoticeFields.NUMBERS;
+import static org.tamberlane.escrow.wire.NoticeFields.OTHER_COST;
+
+import java.util.Arrays;
 import org.tamberlane.escrow.message.Notice;
 
 /**
@@ -9,141 +12,117 @@ import org.tamberlane.escrow.message.Notice;
  * bit for every field that has changed. An instance either writes or reads, from the start of one run.
  */
 public final class NoticeRun {
-    // The numbers that are expected to be as before. Their order is part of the format: the likeliest to change are
-    // first.
-    private static final int NUMBER = 0;
-    private static final int STAMP = 1;
-    private static final int THREAD = 2;
-    private static final int LEASE = 3;
-    private static final int GENERATION = 4;
-    private static final int NOTICE_TIME = 5;
-    /** Of a win, less its stamp. */
-    private static final int BID_TIME = 6;
+    /** The bit of a notice that owes nothing to those before it, so that runs can be joined by copying them. */
+    static final int RESTART = 1 << NUMBERS;
 
-    /** 1 unless a win costs what was reserved, or a loss nothing. */
-    private static final int OTHER_COST = 7;
+    /** For each number, the largest that it may be if it is read as unsigned. */
+    private static final long[] LARGEST = new long[NUMBERS];
 
-    private static final int TAKEN_STAMP = 8;
-    private static final int TAKER = 9;
-    private static final int KIND = 10;
-    private static final int HAS_TEXTS = 11;
-    private static final int DAY = 12;
-    private static final int QUANTITY = 13;
-    private static final int FORWARDED = 14;
-    private static final int SHARD = 15;
-    private static final int EPOCH = 16;
-    private static final int SOURCE = 17;
-    private static final int NUMBERS = 18;
-
-    private static final Notice.Kind[] KINDS = Notice.Kind.values();
+    static {
+        Arrays.fill(LARGEST, Long.MAX_VALUE);
+        limit(-1, NoticeFields.NOTICE_TIME, NoticeFields.BID_TIME, NoticeFields.EPOCH);
+        limit(Integer.MAX_VALUE, NoticeFields.THREAD, NoticeFields.GENERATION, NoticeFields.DAY);
+        limit(Integer.MAX_VALUE, NoticeFields.SHARD, NoticeFields.SOURCE);
+        limit(1, OTHER_COST, HAS_TEXTS, NoticeFields.FORWARDED);
+        limit(NoticeFields.KINDS.length - 1L, NoticeFields.KIND);
+    }
 
     private final NameRun names = new NameRun();
     private final IdRun requestIds = new IdRun();
-    private final long[] last = new long[NUMBERS];
-    private final long[] steps = new long[NUMBERS];
-    private final boolean withSources;
+    private final NoticeFields own = new NoticeFields();
+    private final long[] written = new long[NUMBERS];
+    private final int writtenNumbers;
+    private boolean restarts;
 
     /** It writes each bid's source only if asked to, since a reader older than {@link Format#SOURCES} would refuse it. */
     public NoticeRun(boolean withSources) {
-        this.withSources = withSources;
+        writtenNumbers = withSources ? NUMBERS : NoticeFields.SOURCE;
+    }
+
+    /** Makes the next notice that is written the first of a run, for a reader of {@link Format#JOINED_RUNS}. */
+    public void restart() {
+        forget(written);
+        restarts = true;
     }
 
     public void write(WireWriter out, Notice notice) {
-        Bid bid = notice.bid();
-        Custody custody = notice.custody();
-        boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
-        boolean otherCost = notice.costNanoUsd() != (isLoss ? 0 : bid.reservedNanoUsd());
-        boolean hasTexts = hasTexts(bid);
-        int changed = move(NUMBER, bid.number())
-                | move(STAMP, bid.stampMillis())
-                | move(THREAD, bid.thread())
-                | move(LEASE, bid.lease())
-                | move(GENERATION, bid.generation())
-                | move(NOTICE_TIME, notice.timeMillis())
-                | move(BID_TIME, bid.timeMillis() - (isLoss ? 0 : bid.stampMillis()))
-                | move(OTHER_COST, otherCost ? 1 : 0)
-                | move(TAKEN_STAMP, custody.takenStampMillis())
-                | move(TAKER, custody.taker())
-                | move(KIND, notice.kind().ordinal())
-                | move(HAS_TEXTS, hasTexts ? 1 : 0)
-                | move(DAY, bid.day())
-                | move(QUANTITY, bid.quantityMillionths())
-                | move(FORWARDED, custody.forwarded() ? 1 : 0)
-                | move(SHARD, bid.shard())
-                | move(EPOCH, bid.epoch())
-                | move(SOURCE, withSources ? bid.source() : Bid.NO_SOURCE);
-        out.number(changed);
+        write(out, own.set(notice));
+    }
+
+    public void write(WireWriter out, NoticeFields notice) {
+        long[] numbers = notice.numbers;
+        int changed = 0;
+        for (int field = 0; field < writtenNumbers; field++) {
+            long step = numbers[field] - written[field];
+            changed |= (int) ((step | -step) >>> (Long.SIZE - 1)) << field;
+        }
+        out.number(restarts ? changed | RESTART : changed);
+        restarts = false;
         for (int rest = changed; rest != 0; rest &= rest - 1) {
-            out.difference(steps[Integer.numberOfTrailingZeros(rest)]);
+            int field = Integer.numberOfTrailingZeros(rest);
+            out.difference(numbers[field] - written[field]);
+            written[field] = numbers[field];
         }
-        out.number(bid.campaign()).money(bid.reservedNanoUsd());
-        if (otherCost) {
-            out.money(notice.costNanoUsd());
+        out.number(notice.campaign).money(notice.reservedNanoUsd);
+        if (numbers[OTHER_COST] == 1) {
+            out.money(notice.costNanoUsd);
         }
-        if (hasTexts) {
-            names.write(out, bid.exchange());
-            names.write(out, bid.creative());
-            requestIds.write(out, bid.requestId());
-            names.write(out, bid.impId());
+        if (numbers[HAS_TEXTS] == 1) {
+            names.write(out, notice.exchangeText());
+            names.write(out, notice.creativeText());
+            requestIds.write(out, notice.requestIdText());
+            names.write(out, notice.impIdText());
         }
     }
 
     public Notice read(WireReader in) {
-        int changed = (int) WireReader.upTo((1L << NUMBERS) - 1, in.number());
-        for (int rest = changed; rest != 0; rest &= rest - 1) {
-            last[Integer.numberOfTrailingZeros(rest)] += in.difference();
+        read(in, own);
+        return own.notice();
+    }
+
+    /** Turns the notice before into the next. */
+    public void read(WireReader in, NoticeFields notice) {
+        long[] numbers = notice.numbers;
+        int changed = (int) WireReader.upTo(2L * RESTART - 1, in.number());
+        if ((changed & RESTART) != 0) {
+            forget(numbers);
         }
-        Notice.Kind kind = KINDS[(int) WireReader.upTo(KINDS.length - 1L, last[KIND])];
-        boolean isLoss = kind == Notice.Kind.FINAL_LOSS;
-        int campaign = in.index();
-        long reservedNanoUsd = amount(in.money());
-        long costNanoUsd = flag(last[OTHER_COST]) ? amount(in.money()) : isLoss ? 0 : reservedNanoUsd;
-        boolean hasTexts = flag(last[HAS_TEXTS]);
-        var bid = new Bid(
-                index(last[SHARD]),
-                campaign,
-                index(last[GENERATION]),
-                index(last[DAY]),
-                amount(last[LEASE]),
-                index(last[THREAD]),
-                amount(last[NUMBER]),
-                amount(last[STAMP]),
-                reservedNanoUsd,
-                amount(last[QUANTITY]),
-                last[BID_TIME] + (isLoss ? 0 : last[STAMP]),
-                hasTexts ? names.read(in) : "",
-                hasTexts ? names.read(in) : "",
-                hasTexts ? requestIds.read(in) : "",
-                hasTexts ? names.read(in) : "",
-                last[EPOCH],
-                index(last[SOURCE]));
-        var custody = new Custody(amount(last[TAKER]), amount(last[TAKEN_STAMP]), flag(last[FORWARDED]));
-        return new Notice(kind, bid, costNanoUsd, last[NOTICE_TIME], custody);
+        for (int rest = changed & ~RESTART; rest != 0; rest &= rest - 1) {
+            int field = Integer.numberOfTrailingZeros(rest);
+            numbers[field] += in.difference();
+            if (Long.compareUnsigned(numbers[field], LARGEST[field]) > 0) {
+                throw new MalformedException(numbers[field] + " is out of range");
+            }
+        }
+        notice.campaign = in.index();
+        notice.reservedNanoUsd = amount(in);
+        notice.costNanoUsd = numbers[OTHER_COST] == 1 ? amount(in) : notice.usualCostNanoUsd();
+        if (numbers[HAS_TEXTS] == 1) {
+            names.read(in, notice.exchangeText());
+            names.read(in, notice.creativeText());
+            requestIds.read(in, notice.requestIdText());
+            names.read(in, notice.impIdText());
+        } else if (notice.textBytes() > 0) {
+            notice.exchangeText().set("");
+            notice.creativeText().set("");
+            notice.requestIdText().set("");
+            notice.impIdText().set("");
+        }
     }
 
-    /** Returns the field's bit if it has changed. */
-    private int move(int field, long value) {
-        steps[field] = value - last[field];
-        last[field] = value;
-        return steps[field] == 0 ? 0 : 1 << field;
+    private void forget(long[] numbers) {
+        Arrays.fill(numbers, 0);
+        names.restart();
+        requestIds.restart();
     }
 
-    private static boolean hasTexts(Bid bid) {
-        return !(bid.exchange().isEmpty()
-                && bid.creative().isEmpty()
-                && bid.requestId().isEmpty()
-                && bid.impId().isEmpty());
+    private static long amount(WireReader in) {
+        return WireReader.upTo(Long.MAX_VALUE, in.money());
     }
 
-    private static boolean flag(long value) {
-        return WireReader.upTo(1, value) == 1;
-    }
-
-    private static long amount(long value) {
-        return WireReader.upTo(Long.MAX_VALUE, value);
-    }
-
-    private static int index(long value) {
-        return (int) WireReader.upTo(Integer.MAX_VALUE, value);
+    private static void limit(long largest, int... fields) {
+        for (int field : fields) {
+            LARGEST[field] = largest;
+        }
     }
 }

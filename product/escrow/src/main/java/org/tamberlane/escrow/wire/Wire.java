@@ -18,7 +18,6 @@ import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Message.Return;
-import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.message.Receipt;
 
 /**
@@ -47,9 +46,6 @@ public final class Wire {
         RETURN,
         BIDS_SENT
     }
-
-    /** More than {@link MessageLimits} admits. Three bytes can stand for a notice, so a frame's size is no bound. */
-    private static final int MOST_PACKED_NOTICES = 200_000;
 
     private static final Type[] TYPES = Type.values();
     private static final Receipt[] RECEIPTS = Receipt.values();
@@ -105,7 +101,6 @@ public final class Wire {
     }
 
     private static WireWriter writeFields(WireWriter out, Message message, int format) {
-        boolean packed = format >= Format.PACKED_MESSAGES;
         out.number(message.shard());
         return switch (message) {
             case Open open ->
@@ -117,12 +112,7 @@ public final class Wire {
             case FetchDefinitions fetch -> out.choice(Type.FETCH_DEFINITIONS).number(fetch.after());
             case Definitions page ->
                 out.choice(Type.DEFINITIONS).number(page.after()).records(page.definitions(), Parts::writeDefinition);
-            case Notices batch -> {
-                out.choice(Type.NOTICES).number(batch.batch());
-                yield packed
-                        ? out.list(batch.notices(), new NoticeRun(format >= Format.SOURCES)::write)
-                        : out.records(batch.notices(), Parts::writeNotice);
-            }
+            case Notices batch -> batch.notices().write(out.choice(Type.NOTICES).number(batch.batch()), format);
             case Receipts batch ->
                 out.choice(Type.RECEIPTS)
                         .number(batch.batch())
@@ -179,13 +169,7 @@ public final class Wire {
             case ENDED -> new Ended(shard, in.amount());
             case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount());
             case DEFINITIONS -> new Definitions(shard, in.amount(), in.records(Parts::readDefinition));
-            case NOTICES ->
-                new Notices(
-                        shard,
-                        in.number(),
-                        packed
-                                ? in.list(MOST_PACKED_NOTICES, new NoticeRun(true)::read)
-                                : in.records(Parts::readNotice));
+            case NOTICES -> new Notices(shard, in.number(), PackedNotices.read(in, format));
             case RECEIPTS ->
                 new Receipts(
                         shard,

@@ -85,6 +85,22 @@ public final class WireReader {
         return new String(buffer, position - length, length, StandardCharsets.UTF_8);
     }
 
+    /** A text, or bytes, where they lie. */
+    public TextRange text(TextRange into) {
+        int length = length();
+        position += length;
+        return into.set(buffer, position - length, position);
+    }
+
+    int position() {
+        return position;
+    }
+
+    /** All that was read since a position. */
+    TextRange since(int start) {
+        return new TextRange().set(buffer, start, position);
+    }
+
     public byte[] bytes() {
         int length = length();
         position += length;

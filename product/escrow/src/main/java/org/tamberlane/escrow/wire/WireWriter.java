@@ -100,6 +100,14 @@ public final class WireWriter {
         return this;
     }
 
+    /** With no length before them. */
+    public WireWriter raw(byte[] bytes, int from, int to) {
+        makeRoom(to - from);
+        System.arraycopy(bytes, from, buffer, size, to - from);
+        size += to - from;
+        return this;
+    }
+
     public <T> WireWriter list(Collection<T> items, BiConsumer<WireWriter, T> writeItem) {
         number(items.size());
         for (T item : items) {

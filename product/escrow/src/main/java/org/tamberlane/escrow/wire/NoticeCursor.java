@@ -1,0 +1,29 @@
+package org.tamberlane.escrow.wire;
+
+/** Steps through {@link PackedNotices}, and makes no garbage for a notice. Its texts are valid until the next step. */
+public final class NoticeCursor extends NoticeFields {
+    private final NoticeRun run = new NoticeRun(true);
+    private WireReader in = new WireReader(new byte[0]);
+    private int left;
+
+    /** Goes to just before the first of these. */
+    public NoticeCursor over(PackedNotices notices) {
+        return over(new WireReader(notices.bytes()), notices.size());
+    }
+
+    NoticeCursor over(WireReader bytes, int count) {
+        in = bytes;
+        left = count;
+        return this;
+    }
+
+    /** Moves to the next notice, if there is one. */
+    public boolean next() {
+        if (left == 0) {
+            return false;
+        }
+        left--;
+        run.read(in, this);
+        return true;
+    }
+}

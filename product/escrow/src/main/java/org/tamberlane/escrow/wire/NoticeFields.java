@@ -1,0 +1,253 @@
+package org.tamberlane.escrow.wire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.Notice;
+
+/** All that a {@link Notice} says, in an object that is filled again and again. */
+public class NoticeFields {
+    // A packed notice has a bit for each. Their order is part of the format: the likeliest to change are first.
+    static final int NUMBER = 0;
+    static final int STAMP = 1;
+    static final int THREAD = 2;
+    static final int LEASE = 3;
+    static final int GENERATION = 4;
+    static final int NOTICE_TIME = 5;
+    /** Of a win, less its stamp. */
+    static final int BID_TIME = 6;
+    /** 1 unless a win costs what was reserved, or a loss nothing. */
+    static final int OTHER_COST = 7;
+
+    static final int TAKEN_STAMP = 8;
+    static final int TAKER = 9;
+    static final int KIND = 10;
+    static final int HAS_TEXTS = 11;
+    static final int DAY = 12;
+    static final int QUANTITY = 13;
+    static final int FORWARDED = 14;
+    static final int SHARD = 15;
+    static final int EPOCH = 16;
+    static final int SOURCE = 17;
+    static final int NUMBERS = 18;
+
+    static final Notice.Kind[] KINDS = Notice.Kind.values();
+
+    private static final int MOST_EXCHANGES = 32;
+
+    /** Those that are expected to be as in the notice before. */
+    final long[] numbers = new long[NUMBERS];
+
+    int campaign;
+    long reservedNanoUsd;
+    long costNanoUsd;
+
+    private final TextRange exchange = new TextRange();
+    private final TextRange creative = new TextRange();
+    private final TextRange requestId = new TextRange();
+    private final TextRange impId = new TextRange();
+    private final List<byte[]> exchangeSpellings = new ArrayList<>();
+    private final List<String> exchangeNames = new ArrayList<>();
+
+    public final NoticeFields set(Notice notice) {
+        Bid bid = notice.bid();
+        setAccount(bid.shard(), bid.campaign(), bid.generation(), bid.day(), bid.epoch());
+        setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
+        setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
+        exchange.set(bid.exchange());
+        creative.set(bid.creative());
+        requestId.set(bid.requestId());
+        impId.set(bid.impId());
+        return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
+                .setCustody(notice.custody());
+    }
+
+    public final NoticeFields setAccount(int shard, int newCampaign, int generation, int day, long epoch) {
+        numbers[SHARD] = shard;
+        campaign = newCampaign;
+        numbers[GENERATION] = generation;
+        numbers[DAY] = day;
+        numbers[EPOCH] = epoch;
+        return this;
+    }
+
+    public final NoticeFields setBid(long lease, int thread, long number, long stampMillis, int source) {
+        numbers[LEASE] = lease;
+        numbers[THREAD] = thread;
+        numbers[NUMBER] = number;
+        numbers[STAMP] = stampMillis;
+        numbers[SOURCE] = source;
+        return this;
+    }
+
+    public final NoticeFields setAmounts(long newReservedNanoUsd, long quantityMillionths) {
+        reservedNanoUsd = newReservedNanoUsd;
+        numbers[QUANTITY] = quantityMillionths;
+        return this;
+    }
+
+    /** Call it once the bid, its amounts and its texts are set. */
+    public final NoticeFields setOutcome(Notice.Kind kind, long newCostNanoUsd, long bidTimeMillis, long timeMillis) {
+        numbers[KIND] = kind.ordinal();
+        costNanoUsd = newCostNanoUsd;
+        numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
+        numbers[BID_TIME] = bidTimeMillis - (isLoss() ? 0 : stampMillis());
+        numbers[NOTICE_TIME] = timeMillis;
+        numbers[HAS_TEXTS] = textBytes() == 0 ? 0 : 1;
+        return this;
+    }
+
+    public final NoticeFields setCustody(Custody custody) {
+        numbers[TAKER] = custody.taker();
+        numbers[TAKEN_STAMP] = custody.takenStampMillis();
+        numbers[FORWARDED] = custody.forwarded() ? 1 : 0;
+        return this;
+    }
+
+    /** As an object of its own. */
+    public final Notice notice() {
+        var bid = new Bid(
+                shard(),
+                campaign,
+                generation(),
+                day(),
+                lease(),
+                thread(),
+                number(),
+                stampMillis(),
+                reservedNanoUsd,
+                quantityMillionths(),
+                bidTimeMillis(),
+                exchange(),
+                creative.toString(),
+                requestId.toString(),
+                impId.toString(),
+                epoch(),
+                source());
+        return new Notice(
+                kind(), bid, costNanoUsd, timeMillis(), new Custody(taker(), takenStampMillis(), isForwarded()));
+    }
+
+    public final Notice.Kind kind() {
+        return KINDS[(int) numbers[KIND]];
+    }
+
+    public final boolean isLoss() {
+        return numbers[KIND] == Notice.Kind.FINAL_LOSS.ordinal();
+    }
+
+    public final int shard() {
+        return (int) numbers[SHARD];
+    }
+
+    public final int generation() {
+        return (int) numbers[GENERATION];
+    }
+
+    public final int day() {
+        return (int) numbers[DAY];
+    }
+
+    public final int thread() {
+        return (int) numbers[THREAD];
+    }
+
+    public final int source() {
+        return (int) numbers[SOURCE];
+    }
+
+    public final int campaign() {
+        return campaign;
+    }
+
+    public final long lease() {
+        return numbers[LEASE];
+    }
+
+    public final long number() {
+        return numbers[NUMBER];
+    }
+
+    public final long stampMillis() {
+        return numbers[STAMP];
+    }
+
+    public final long quantityMillionths() {
+        return numbers[QUANTITY];
+    }
+
+    public final long epoch() {
+        return numbers[EPOCH];
+    }
+
+    public final long timeMillis() {
+        return numbers[NOTICE_TIME];
+    }
+
+    public final long taker() {
+        return numbers[TAKER];
+    }
+
+    public final long takenStampMillis() {
+        return numbers[TAKEN_STAMP];
+    }
+
+    public final long bidTimeMillis() {
+        return numbers[BID_TIME] + (isLoss() ? 0 : stampMillis());
+    }
+
+    public final long reservedNanoUsd() {
+        return reservedNanoUsd;
+    }
+
+    public final long costNanoUsd() {
+        return costNanoUsd;
+    }
+
+    public final boolean isForwarded() {
+        return numbers[FORWARDED] == 1;
+    }
+
+    public final TextRange exchangeText() {
+        return exchange;
+    }
+
+    public final TextRange creativeText() {
+        return creative;
+    }
+
+    public final TextRange requestIdText() {
+        return requestId;
+    }
+
+    public final TextRange impIdText() {
+        return impId;
+    }
+
+    /** One of the last few comes back as the same object. */
+    public final String exchange() {
+        for (int i = 0; i < exchangeNames.size(); i++) {
+            byte[] spelling = exchangeSpellings.get(i);
+            if (exchange.is(spelling, 0, spelling.length)) {
+                return exchangeNames.get(i);
+            }
+        }
+        if (exchangeNames.size() == MOST_EXCHANGES) {
+            exchangeNames.clear();
+            exchangeSpellings.clear();
+        }
+        exchangeSpellings.add(Arrays.copyOfRange(exchange.bytes, exchange.from, exchange.to));
+        exchangeNames.add(exchange.toString());
+        return exchangeNames.getLast();
+    }
+
+    final int textBytes() {
+        return exchange.length() + creative.length() + requestId.length() + impId.length();
+    }
+
+    final long usualCostNanoUsd() {
+        return isLoss() ? 0 : reservedNanoUsd;
+    }
+}
