@@ -22,6 +22,7 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.http.ListenerSettings;
+import org.tamberlane.http.tls.TlsServer;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.BidderConfig;
@@ -85,13 +86,13 @@ final class Bidder implements Service {
                 listener.isKernelGuarded() ? "the kernel (io_uring)" : "a last look at the clock (no io_uring)");
     }
 
-    private static ListenerSettings listenerSettings(Node<BidderConfig> node) {
+    private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
         BidderConfig self = node.self();
         HttpsFiles https = node.fleet().bidHttps();
         BidderTemplate template = node.fleet().bidders();
         return new ListenerSettings(
                 self.listenOn(self.bidPort()).resolve(),
-                https == null ? null : https.loadForNetty(),
+                https == null ? null : new TlsServer(https.chain(), https.key()),
                 self.threads(),
                 HttpListener.MAX_CONNECTIONS,
                 Auctioneer.MAX_BODY_BYTES,

@@ -1,6 +1,6 @@
 package org.tamberlane.http;
 
-import io.netty.handler.ssl.SslContext;
+import org.tamberlane.http.tls.TlsServer;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ListenerSettings(
         InetSocketAddress address,
-        @Nullable SslContext tls,
+        @Nullable TlsServer tls,
         int threads,
         int maxConnections,
         int maxBodyBytes,

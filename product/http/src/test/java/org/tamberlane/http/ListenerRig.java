@@ -3,8 +3,7 @@ package org.tamberlane.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.tamberlane.http.RawClient.post;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
+import org.tamberlane.http.tls.TlsServer;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayOutputStream;
@@ -161,14 +160,14 @@ abstract class ListenerRig {
     }
 
     HttpListener start(Duration idleTimeout) throws Exception {
-        SslContext tls = null;
+        TlsServer tls = null;
         if (https) {
             var certificate = new CertificateBuilder()
                     .algorithm(keys)
                     .subject("CN=localhost")
                     .setIsCertificateAuthority(true)
                     .buildSelfSigned();
-            tls = SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build();
+            tls = new TlsServer(certificate.getCertificatePathList(), certificate.getKeyPair().getPrivate());
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(

@@ -44,6 +44,7 @@ import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.http.ListenerSettings;
+import org.tamberlane.http.tls.TlsServer;
 import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.status.MatchCounts;
 
@@ -87,7 +88,7 @@ public final class Rehearsal {
     private final CampaignIndexer campaigns = new CampaignIndexer(1, indexing::add);
     private final BooleanSupplier enough;
     private final boolean kernelGuard;
-    private final @Nullable SslContext serverTls;
+    private final @Nullable TlsServer serverTls;
     private final @Nullable SslContext clientTls;
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final Meters meters = new Meters(metrics);
@@ -98,7 +99,7 @@ public final class Rehearsal {
     private Rehearsal(BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
         this.enough = enough;
         this.kernelGuard = kernelGuard;
-        serverTls = https == null ? null : https.loadForNetty();
+        serverTls = https == null ? null : new TlsServer(https.chain(), https.key());
         // The client reaches only this process's own listener, and has nothing to hide.
         clientTls = https == null
                 ? null

@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.SslContext;
+import org.tamberlane.http.tls.TlsServer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -37,7 +37,7 @@ public final class Acceptor {
     private final InetSocketAddress address;
     private final OpenSockets open = new OpenSockets();
     private final SocketClock clock = new SocketClock(System.nanoTime());
-    private final @Nullable SslContext tls;
+    private final @Nullable TlsServer tls;
     private final IntSupplier cap;
     private final Consumer<ClientSocket> next;
     private boolean watched;
@@ -45,7 +45,7 @@ public final class Acceptor {
     private long retryNanos = System.nanoTime();
 
     /** {@code next} takes each new socket, on the accepting thread. */
-    public Acceptor(InetSocketAddress wanted, @Nullable SslContext tls, IntSupplier cap, Consumer<ClientSocket> next)
+    public Acceptor(InetSocketAddress wanted, @Nullable TlsServer tls, IntSupplier cap, Consumer<ClientSocket> next)
             throws IOException {
         this.tls = tls;
         this.cap = cap;

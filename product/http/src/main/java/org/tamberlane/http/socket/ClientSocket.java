@@ -106,7 +106,7 @@ public final class ClientSocket {
             return at + length;
         }
         arrivalNanos = tls.isInRecord() ? recordNanos : earliestNanos;
-        int end = tls.decrypt(wire.limit(length), input, at);
+        int end = tls.decrypt(wire.limit(length), thread.wireAddress(), input, at, thread.plaintext);
         recordNanos = end > at ? earliestNanos : arrivalNanos;
         inputEnded = tls.hasEnded();
         if (tls.hasReply()) {
@@ -172,7 +172,7 @@ public final class ClientSocket {
             return thread.wire(to - from).put(bytes, from, to - from).flip();
         }
         ByteBuffer wire = thread.wire(tls.mostEncryptedBytes(to - from));
-        outputEnded = !tls.encrypt(bytes, from, to, wire);
+        outputEnded = !tls.encrypt(bytes, from, to, wire, thread.wireAddress(), thread.plaintext);
         return outputEnded ? null : wire.flip();
     }
 
@@ -238,7 +238,7 @@ public final class ClientSocket {
     public void endOutput() {
         if (tls != null && !outputEnded) {
             ByteBuffer wire = thread.wire(tls.mostEncryptedBytes(0));
-            tls.closeNotify(wire);
+            tls.closeNotify(wire, thread.wireAddress());
             sendNow(wire.flip());
         }
         Libc.shutdown(fd, Libc.SHUT_WR);

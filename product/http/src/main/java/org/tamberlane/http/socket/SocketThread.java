@@ -6,11 +6,14 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Poller;
+import org.tamberlane.http.tls.Records;
 
 /** What the sockets of one thread share. */
 public final class SocketThread implements AutoCloseable {
     public final Poller poller = new Poller();
     public final PollClock clock = new PollClock(System.nanoTime());
+
+    final Records.Scratch plaintext = new Records.Scratch();
 
     @Nullable
     DeadlineGuard guard;

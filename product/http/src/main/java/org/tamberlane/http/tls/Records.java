@@ -1,127 +1,141 @@
 package org.tamberlane.http.tls;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.SslContext;
-import io.netty.util.ReferenceCountUtil;
+import io.netty.internal.tcnative.SSL;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
-import javax.net.ssl.SSLEngineResult.Status;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's TLS, from its handshake on. It does no I/O, and one thread uses it at a time. */
+/**
+ * One connection's TLS, from its handshake on. It does no I/O, and one thread uses it at a time. It calls BoringSSL without
+ * Netty's engine, which costs garbage and cache misses for every record: see journal/tls-records.md.
+ */
 public final class Records {
     /** More than the largest record, with its header and padding. */
-    public static final int RECORD_BYTES = 20 * 1024;
+    public static final int RECORD_BYTES = 17 * 1024;
 
-    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+    private static final int HEADER_BYTES = 5;
+    private static final int MOST_PLAIN_BYTES = 16 * 1024;
+    /** Where BoringSSL puts what it says while it reads. A longer reply comes in parts. */
+    private static final int REPLY_PART_BYTES = 1024;
 
-    private final SslContext context;
-    private @Nullable SSLEngine engine;
-    /** The start of a record, which the engine takes only whole. */
-    private @Nullable ByteBuf unread;
-    /** What the engine has to say by itself: a step of the handshake, or the answer to a key update. */
-    private @Nullable ByteBuf reply;
+    /** One thread's plaintext, on its way between the heap and BoringSSL. */
+    public static final class Scratch {
+        private final ByteBuffer bytes = ByteBuffer.allocateDirect(MOST_PLAIN_BYTES);
+        private final long address = MemorySegment.ofBuffer(bytes).address();
+    }
 
+    private final TlsServer server;
+    /** Made with the first bytes, so that a connection that waits costs nothing. */
+    private long ssl;
+
+    private long bio;
+    /** A step of the handshake, or an alert, that is still to be sent. */
+    private @Nullable ByteArrayOutputStream reply;
+
+    private int headerLeft = HEADER_BYTES;
+    private int bodyLeft;
     private boolean established;
-    private boolean inRecord;
     private boolean ended;
 
-    public Records(SslContext context) {
-        this.context = context;
+    public Records(TlsServer server) {
+        this.server = server;
     }
 
     /**
      * Takes all of the ciphertext, appends its plaintext at {@code at}, and returns that's end. There must be room for a
      * record more than the ciphertext. At a {@code close_notify} or a bad record it returns what came before.
+     *
+     * @param address of {@code ciphertext}, which is read from its start to its limit
      */
-    public int decrypt(ByteBuffer ciphertext, byte[] plain, int at) {
-        ByteBuffer input =
-                unread == null ? ciphertext : unread.writeBytes(ciphertext).nioBuffer();
-        ByteBuffer output = ByteBuffer.wrap(plain).position(at);
-        try {
-            while (input.hasRemaining() && !ended && unwrap(input, output)) {}
-        } catch (SSLException e) {
-            ended = true;
+    public int decrypt(ByteBuffer ciphertext, long address, byte[] plain, int at, Scratch scratch) {
+        if (ssl == 0) {
+            ssl = server.open();
+            bio = SSL.bioNewByteBuffer(ssl, REPLY_PART_BYTES);
         }
-        unread = input.hasRemaining() && !ended
-                ? Unpooled.buffer(input.remaining()).writeBytes(input)
-                : null;
-        inRecord = unread != null;
-        return output.position();
-    }
-
-    /** Returns false if the next record is not whole. */
-    private boolean unwrap(ByteBuffer input, ByteBuffer output) throws SSLException {
-        SSLEngineResult result = engine().unwrap(input, output);
-        ended = engine().isInboundDone(); // The status is CLOSED after our own close_notify too.
-        boolean stepped = !ended && followHandshake(result.getHandshakeStatus());
-        boolean moved = stepped || result.bytesConsumed() > 0;
-        if (!moved && input.remaining() > RECORD_BYTES) {
-            throw new SSLException("the engine is stuck");
-        }
-        return moved;
-    }
-
-    /** Does what the engine asks for, and returns whether there was anything. */
-    private boolean followHandshake(HandshakeStatus status) throws SSLException {
-        for (boolean stepped = false; ; stepped = true) {
-            if (status == HandshakeStatus.NEED_TASK && established) {
-                throw new SSLException("the client asked to renegotiate");
-            } else if (status == HandshakeStatus.NEED_TASK) {
-                Runnable task = engine().getDelegatedTask();
-                if (task != null) {
-                    task.run();
-                }
-                status = engine().getHandshakeStatus();
-            } else if (status == HandshakeStatus.NEED_WRAP) {
-                ByteBuffer out = ByteBuffer.allocate(RECORD_BYTES);
-                SSLEngineResult result = engine().wrap(NOTHING, out);
-                if (result.getStatus() != Status.OK) {
-                    throw new SSLException("the handshake failed");
-                }
-                reply = (reply == null ? Unpooled.buffer() : reply).writeBytes(out.flip());
-                status = result.getHandshakeStatus();
+        followHeaders(ciphertext);
+        int left = ciphertext.limit();
+        for (boolean more = !ended; more; ) {
+            SSL.bioSetByteBuffer(bio, address + ciphertext.limit() - left, left, false);
+            int length = SSL.readFromSSL(ssl, scratch.address, MOST_PLAIN_BYTES);
+            left = SSL.bioLengthByteBuffer(bio);
+            if (length > 0) {
+                scratch.bytes.get(0, plain, at, length);
+                at += length;
+                more = left > 0;
             } else {
-                established |= status == HandshakeStatus.FINISHED || status == HandshakeStatus.NOT_HANDSHAKING;
-                return stepped;
+                int cause = SSL.getError(ssl, length);
+                more = cause == SSL.SSL_ERROR_WANT_WRITE;
+                ended = !more && cause != SSL.SSL_ERROR_WANT_READ;
+            }
+            if (length <= 0 || !established) {
+                established |= SSL.isInInit(ssl) == 0;
+                keepReply(scratch);
+            }
+        }
+        return at;
+    }
+
+    /** BoringSSL does not tell whether it holds part of a record. */
+    private void followHeaders(ByteBuffer ciphertext) {
+        for (int at = 0; at < ciphertext.limit(); ) {
+            if (headerLeft > 0) {
+                bodyLeft = (bodyLeft << 8 | Byte.toUnsignedInt(ciphertext.get(at++))) & 0xffff; // It ends with the length.
+                headerLeft--;
+            } else {
+                int step = Math.min(bodyLeft, ciphertext.limit() - at);
+                at += step;
+                bodyLeft -= step;
+            }
+            if (headerLeft == 0 && bodyLeft == 0) {
+                headerLeft = HEADER_BYTES;
             }
         }
     }
 
-    /** Appends any reply and then these bytes to {@code out}. Returns false if the session can send no more. */
-    public boolean encrypt(byte[] plain, int from, int to, ByteBuffer out) {
+    private void keepReply(Scratch scratch) {
+        if (SSL.bioLengthNonApplication(bio) > 0) {
+            SSL.bioSetByteBuffer(bio, scratch.address, REPLY_PART_BYTES, true);
+            var part = new byte[SSL.bioFlushByteBuffer(bio)];
+            scratch.bytes.get(0, part);
+            reply = reply == null ? new ByteArrayOutputStream() : reply;
+            reply.writeBytes(part);
+        }
+    }
+
+    /**
+     * Appends any reply and then these bytes to {@code out}. Returns false if the session can send no more.
+     *
+     * @param address of the start of {@code out}
+     */
+    public boolean encrypt(byte[] plain, int from, int to, ByteBuffer out, long address, Scratch scratch) {
         if (reply != null) {
-            out.put(reply.nioBuffer());
+            out.put(reply.toByteArray());
             reply = null;
         }
-        ByteBuffer input = ByteBuffer.wrap(plain, from, to - from);
-        try {
-            while (input.hasRemaining() && engine().wrap(input, out).bytesProduced() > 0) {}
-        } catch (SSLException e) {
-            return false;
-        }
-        return !input.hasRemaining();
-    }
-
-    /** The room that {@link #encrypt} needs. */
-    public int mostEncryptedBytes(int plainBytes) {
-        return plainBytes + plainBytes / 64 + 2 * RECORD_BYTES + (reply == null ? 0 : reply.readableBytes());
-    }
-
-    /** Appends the alert that ends the session, or that says why it failed. */
-    public void closeNotify(ByteBuffer out) {
-        if (engine != null) {
-            engine.closeOutbound();
-            try {
-                engine.wrap(NOTHING, out);
-            } catch (SSLException e) {
-                out.clear();
+        SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
+        for (int length; from < to; from += length) {
+            length = Math.min(to - from, MOST_PLAIN_BYTES);
+            scratch.bytes.put(0, plain, from, length);
+            if (SSL.writeToSSL(ssl, scratch.address, length) != length) {
+                return false;
             }
+        }
+        out.position(out.limit() - SSL.bioLengthByteBuffer(bio));
+        return true;
+    }
+
+    /** The room that {@link #encrypt} needs. A ticket and the answer to a key update may go ahead of the bytes. */
+    public int mostEncryptedBytes(int plainBytes) {
+        return plainBytes + plainBytes / 64 + RECORD_BYTES + (reply == null ? 0 : reply.size());
+    }
+
+    /** Appends the alert that ends the session. */
+    public void closeNotify(ByteBuffer out, long address) {
+        if (established) {
+            SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
+            SSL.shutdownSSL(ssl);
+            out.position(out.limit() - SSL.bioLengthByteBuffer(bio));
         }
     }
 
@@ -133,9 +147,9 @@ public final class Records {
         return established;
     }
 
-    /** Whether the last bytes were only part of a record, so that the next plaintext is as old as they are. */
+    /** Whether the last bytes were the start of a record, so that its plaintext will be as old as they are. */
     public boolean isInRecord() {
-        return inRecord;
+        return headerLeft < HEADER_BYTES;
     }
 
     /** Whether no more plaintext can come. */
@@ -144,17 +158,16 @@ public final class Records {
     }
 
     public int heldBytes() {
-        return unread == null ? 0 : unread.capacity();
+        return isInRecord() ? RECORD_BYTES : 0;
     }
 
+    /** It is of no use after this. */
     public void release() {
-        ReferenceCountUtil.release(engine);
-    }
-
-    private SSLEngine engine() {
-        if (engine == null) {
-            engine = context.newEngine(ByteBufAllocator.DEFAULT);
+        if (ssl != 0) {
+            SSL.freeSSL(ssl);
         }
-        return engine;
+        ssl = bio = 0;
+        established = false;
+        ended = true;
     }
 }

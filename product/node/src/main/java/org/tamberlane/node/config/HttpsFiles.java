@@ -31,16 +31,18 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
 
     /** With BoringSSL where Netty bundles it, which leaves far less garbage than the JDK's engine. */
     public SslContext loadForNetty() {
-        List<X509Certificate> chain = chain();
-        PrivateKey key = Pem.key(setting + ".key_file", keyFile, chain.getFirst());
         try {
-            return SslContextBuilder.forServer(key, chain).build();
+            return SslContextBuilder.forServer(key(), chain()).build();
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserError(setting + ": " + e.getMessage(), e);
         }
     }
 
-    private List<X509Certificate> chain() {
+    public PrivateKey key() {
+        return Pem.key(setting + ".key_file", keyFile, chain().getFirst());
+    }
+
+    public List<X509Certificate> chain() {
         for (Path file : List.of(certFile, keyFile)) {
             if (!Files.exists(file)) {
                 throw new UserError(
