@@ -21,7 +21,6 @@ public final class Records {
 
     /** One thread's plaintext, on its way between the heap and BoringSSL. */
     public static final class Scratch {
-        private final byte[] records = new byte[6 * RECORD_BYTES];
         private final ByteBuffer bytes = ByteBuffer.allocateDirect(MOST_PLAIN_BYTES);
         private final long address = MemorySegment.ofBuffer(bytes).address();
     }
@@ -31,7 +30,6 @@ public final class Records {
     private long ssl;
 
     private long bio;
-    private @Nullable GcmRecords gcm;
     /** A step of the handshake, or an alert, that is still to be sent. */
     private @Nullable ByteArrayOutputStream reply;
 
@@ -58,17 +56,10 @@ public final class Records {
         followHeaders(ciphertext);
         int left = ciphertext.limit();
         for (boolean more = !ended; more; ) {
-            if (gcm != null) {
-                at = gcm.decrypt(ciphertext, left, plain, at, scratch.records);
-                ended = gcm.ended;
-                break;
-            }
             SSL.bioSetByteBuffer(bio, address + ciphertext.limit() - left, left, false);
-            int length = established ? SSL.readFromSSL(ssl, scratch.address, MOST_PLAIN_BYTES) : SSL.doHandshake(ssl);
+            int length = SSL.readFromSSL(ssl, scratch.address, MOST_PLAIN_BYTES);
             left = SSL.bioLengthByteBuffer(bio);
-            if (length > 0 && !established) {
-                takeOver();
-            } else if (length > 0) {
+            if (length > 0) {
                 scratch.bytes.get(0, plain, at, length);
                 at += length;
                 more = left > 0;
@@ -83,18 +74,6 @@ public final class Records {
             }
         }
         return at;
-    }
-
-    private void takeOver() {
-        byte[] client = server.secrets.remove("CLIENT" + ssl);
-        byte[] own = server.secrets.remove("SERVER" + ssl);
-        try {
-            if (client != null && own != null && SSL.getCipherForSSL(ssl).contains("AES")) {
-                gcm = new GcmRecords(client, own);
-            }
-        } catch (java.security.GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     /** BoringSSL does not tell whether it holds part of a record. */
@@ -134,9 +113,6 @@ public final class Records {
             out.put(reply.toByteArray());
             reply = null;
         }
-        if (gcm != null) {
-            return gcm.encrypt(plain, from, to, out, scratch.records);
-        }
         SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
         for (int length; from < to; from += length) {
             length = Math.min(to - from, MOST_PLAIN_BYTES);
@@ -156,9 +132,7 @@ public final class Records {
 
     /** Appends the alert that ends the session. */
     public void closeNotify(ByteBuffer out, long address) {
-        if (gcm != null) {
-            gcm.closeNotify(out);
-        } else if (established) {
+        if (established) {
             SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
             SSL.shutdownSSL(ssl);
             out.position(out.limit() - SSL.bioLengthByteBuffer(bio));

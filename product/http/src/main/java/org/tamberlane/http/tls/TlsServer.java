@@ -17,7 +17,6 @@ public final class TlsServer {
 
     private static final String[] GROUPS = {"X25519MLKEM768", "X25519", "P-256", "P-384", "P-521"};
 
-    final java.util.Map<String, byte[]> secrets = new java.util.concurrent.ConcurrentHashMap<>();
     private final long context;
     private final long certificates;
     private final long privateKey;
@@ -31,13 +30,7 @@ public final class TlsServer {
             SSLContext.setCipherSuite(context, CIPHERS, false);
             SSLContext.setCurvesList(context, GROUPS);
             // It leaves with the first answer, so it can't reset a sender that closes without reading.
-            SSLContext.setNumTickets(context, 0);
-            SSLContext.setKeyLogCallback(context, (ssl, line) -> {
-                String[] words = new String(line, java.nio.charset.StandardCharsets.US_ASCII).split(" ", -1);
-                if (words[0].endsWith("_TRAFFIC_SECRET_0")) {
-                    secrets.put(words[0].substring(0, 6) + ssl, java.util.HexFormat.of().parseHex(words[2]));
-                }
-            });
+            SSLContext.setNumTickets(context, 1);
             long pem = SSL.newMemBIO();
             write(pem, "PRIVATE KEY", key.getEncoded());
             privateKey = SSL.parsePrivateKey(pem, null);
