@@ -12,7 +12,7 @@ import org.tamberlane.http.socket.ClientSocket;
  * One worker's answers that are encoded but not yet sent. Those that follow each other for one socket leave in one send,
  * by the earliest of their deadlines.
  */
-final class Outbox implements AutoCloseable {
+final class Outbox {
     private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
     /** What an empty socket can be expected to take at once. */
     private static final int FULL_BYTES = 32 * 1024;
@@ -159,10 +159,5 @@ final class Outbox implements AutoCloseable {
                     "A bid may have left up to {} microseconds after its last moment: the thread stalled while sending it",
                     overrunNanos / 1000);
         }
-    }
-
-    @Override
-    public void close() {
-        encoder.close();
     }
 }

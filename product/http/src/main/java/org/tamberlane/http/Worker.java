@@ -109,7 +109,6 @@ final class Worker {
                 round.clear();
             }
         }
-        outbox.close();
         sockets.close();
     }
 

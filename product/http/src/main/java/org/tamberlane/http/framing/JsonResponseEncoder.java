@@ -2,10 +2,8 @@ package org.tamberlane.http.framing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fulcrumgenomics.jlibdeflate.LibdeflateCompressor;
-
 /** Encodes 200 responses for one thread. */
-public final class JsonResponseEncoder implements AutoCloseable {
+public final class JsonResponseEncoder {
     /** The most by which a response is longer than its JSON. */
     public static final int MOST_HEAD_BYTES = 256;
 
@@ -19,8 +17,7 @@ public final class JsonResponseEncoder implements AutoCloseable {
     private static final byte[] CLOSE = ascii("\r\nConnection: close");
     private static final byte[] HEAD_END = ascii("\r\n\r\n");
 
-    private final LibdeflateCompressor compressor = new LibdeflateCompressor(1);
-    private byte[] compressed = {};
+    private final Gzip compressor = new Gzip();
 
     /**
      * Writes the response for the first {@code length} bytes of {@code json} at {@code at}, and returns its end.
@@ -30,7 +27,7 @@ public final class JsonResponseEncoder implements AutoCloseable {
      */
     public int encode(
             byte[] json, int length, boolean acceptsGzip, boolean last, long deadlineMillis, byte[] out, int at) {
-        int gzippedLength = acceptsGzip && length >= LEAST_GZIPPED_BYTES ? compress(json, length) : length;
+        int gzippedLength = acceptsGzip && length >= LEAST_GZIPPED_BYTES ? compressor.compress(json, length) : length;
         boolean gzip = gzippedLength < length;
         int bodyLength = Math.min(gzippedLength, length);
         at = put(bodyLength, out, put(HEAD, out, at));
@@ -44,16 +41,8 @@ public final class JsonResponseEncoder implements AutoCloseable {
             at = put(CLOSE, out, at);
         }
         at = put(HEAD_END, out, at);
-        System.arraycopy(gzip ? compressed : json, 0, out, at, bodyLength);
+        System.arraycopy(gzip ? compressor.bytes() : json, 0, out, at, bodyLength);
         return at + bodyLength;
-    }
-
-    private int compress(byte[] json, int length) {
-        int bound = compressor.gzipCompressBound(length);
-        if (compressed.length < bound) {
-            compressed = new byte[2 * bound];
-        }
-        return compressor.gzipCompress(json, 0, length, compressed, 0, bound);
     }
 
     private static int put(byte[] text, byte[] out, int at) {
@@ -70,11 +59,6 @@ public final class JsonResponseEncoder implements AutoCloseable {
             out[i] = (byte) ('0' + number % 10);
         }
         return end;
-    }
-
-    @Override
-    public void close() {
-        compressor.close();
     }
 
     private static byte[] ascii(String text) {

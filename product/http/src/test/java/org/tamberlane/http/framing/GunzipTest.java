@@ -102,7 +102,7 @@ class GunzipTest {
     }
 
     /** Bytes of uneven frequency, with repeats near and far. */
-    private static byte[] content(Random random, int length) {
+    static byte[] content(Random random, int length) {
         byte[] bytes = new byte[length];
         int spread = 1 + random.nextInt(60);
         int repeatOdds = 2 + random.nextInt(100);
