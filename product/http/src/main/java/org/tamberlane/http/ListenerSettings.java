@@ -1,9 +1,9 @@
 package org.tamberlane.http;
 
-import org.tamberlane.http.tls.TlsServer;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.tls.TlsServer;
 
 /**
  * @param tls serves HTTPS if present

@@ -3,7 +3,6 @@ package org.tamberlane.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.tamberlane.http.RawClient.post;
 
-import org.tamberlane.http.tls.TlsServer;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.ByteArrayOutputStream;
@@ -33,6 +32,7 @@ import org.junit.jupiter.params.Parameter;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
+import org.tamberlane.http.tls.TlsServer;
 
 /** A listener with one worker and a handler that tests control, and its clients. */
 abstract class ListenerRig {
@@ -167,7 +167,9 @@ abstract class ListenerRig {
                     .subject("CN=localhost")
                     .setIsCertificateAuthority(true)
                     .buildSelfSigned();
-            tls = new TlsServer(certificate.getCertificatePathList(), certificate.getKeyPair().getPrivate());
+            tls = new TlsServer(
+                    certificate.getCertificatePathList(),
+                    certificate.getKeyPair().getPrivate());
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(

@@ -109,7 +109,9 @@ final class Gzip {
         put(LENGTHS[length] >>> 8, (byte) LENGTHS[length]);
         int extraBits = Math.max(0, 30 - Integer.numberOfLeadingZeros(distance - 1));
         int symbol = 2 * extraBits + ((distance - 1) >>> extraBits);
-        put(Integer.reverse(symbol) >>> (Integer.SIZE - 5) | ((distance - 1) & ((1 << extraBits) - 1)) << 5, 5 + extraBits);
+        put(
+                Integer.reverse(symbol) >>> (Integer.SIZE - 5) | ((distance - 1) & ((1 << extraBits) - 1)) << 5,
+                5 + extraBits);
     }
 
     private void put(long code, int length) {

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Socket;
-import org.tamberlane.http.tls.TlsServer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,6 +18,7 @@ import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.linux.Libc;
 import org.tamberlane.http.linux.Poller;
 import org.tamberlane.http.tls.Records;
+import org.tamberlane.http.tls.TlsServer;
 
 /** The listening socket, which one worker's polls watch. */
 public final class Acceptor {

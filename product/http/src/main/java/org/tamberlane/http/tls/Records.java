@@ -80,7 +80,8 @@ public final class Records {
     private void followHeaders(ByteBuffer ciphertext) {
         for (int at = 0; at < ciphertext.limit(); ) {
             if (headerLeft > 0) {
-                bodyLeft = (bodyLeft << 8 | Byte.toUnsignedInt(ciphertext.get(at++))) & 0xffff; // It ends with the length.
+                bodyLeft =
+                        (bodyLeft << 8 | Byte.toUnsignedInt(ciphertext.get(at++))) & 0xffff; // It ends with the length.
                 headerLeft--;
             } else {
                 int step = Math.min(bodyLeft, ciphertext.limit() - at);

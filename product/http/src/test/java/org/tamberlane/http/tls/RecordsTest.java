@@ -118,7 +118,8 @@ class RecordsTest {
                 builder.copy().subject("CN=ca").setIsCertificateAuthority(true).buildSelfSigned();
         X509Bundle own = builder.subject("CN=localhost").buildIssuedBy(authority);
         records = new Records(new TlsServer(
-                Arrays.asList(own.getCertificatePathWithRoot()), own.getKeyPair().getPrivate()));
+                Arrays.asList(own.getCertificatePathWithRoot()),
+                own.getKeyPair().getPrivate()));
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         client = context.createSSLEngine();
@@ -155,7 +156,8 @@ class RecordsTest {
 
     private byte[] answer(byte[] bytes) throws SSLException {
         wire.clear().limit(records.mostEncryptedBytes(bytes.length));
-        assertThat(records.encrypt(bytes, 0, bytes.length, wire, address, scratch)).isTrue();
+        assertThat(records.encrypt(bytes, 0, bytes.length, wire, address, scratch))
+                .isTrue();
         return hear();
     }
 
