@@ -32,6 +32,7 @@ public final class HttpListener implements AutoCloseable {
                 settings.tls(),
                 () -> Math.clamp(Libc.fileLimit() / 4 * 3, 1, settings.maxConnections()),
                 this::place);
+        Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
         workers = Stream.generate(() -> new Worker(settings, handlers))
                 .limit(settings.threads())
                 .toList();

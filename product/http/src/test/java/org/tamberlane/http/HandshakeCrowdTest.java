@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.http.linux.Libc;
 
 @ParameterizedClass
 @CsvSource("true, false")
@@ -51,6 +54,12 @@ class HandshakeCrowdTest extends ListenerRig {
         assertThat(unanswered).isPositive();
         assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
         await(() -> listener.connections() == 2);
+    }
+
+    @Test
+    void theTableOfFilesNeedNotGrowWhenACrowdConnects() throws IOException {
+        String size = Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*FDSize:\\s*(\\d+).*", "$1");
+        assertThat(Long.parseLong(size)).isGreaterThanOrEqualTo(Math.min(maxConnections, Libc.fileLimit()));
     }
 
     private static boolean hasAnswer(Socket socket) throws IOException {

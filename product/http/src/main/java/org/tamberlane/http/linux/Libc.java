@@ -24,6 +24,7 @@ public final class Libc {
 
     private static final int MSG_NOSIGNAL = 0x4000;
     private static final int RLIMIT_NOFILE = 7;
+    private static final int F_DUPFD_CLOEXEC = 1030;
 
     private static final Linker LINKER = Linker.nativeLinker();
     /** Arguments travel in registers, so one shape serves every function, and the JVM builds only one stub for it. */
@@ -85,6 +86,14 @@ public final class Libc {
             require(call(GETRLIMIT, RLIMIT_NOFILE, limits.address(), 0, 0, 0), "getrlimit");
             return limits.get(JAVA_LONG, 0);
         }
+    }
+
+    /**
+     * Has Linux size the process's table of files for this many now, by copying any open file to the last place. Otherwise
+     * each doubling stops an {@code accept} for tens of milliseconds, just as a crowd connects.
+     */
+    public static void makeRoomForFiles(int anyFile, long count) {
+        close(call(find("fcntl"), anyFile, F_DUPFD_CLOEXEC, Math.min(count, fileLimit()) - 1, 0, 0));
     }
 
     static MemorySegment find(String function) {
