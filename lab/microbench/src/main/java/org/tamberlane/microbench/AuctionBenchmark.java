@@ -22,9 +22,12 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.MatchOutcome;
+import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.exchange.campaigns.CampaignLines;
 import org.tamberlane.exchange.net.Text;
@@ -41,7 +44,7 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 @Measurement(iterations = 5, time = 1)
 @Fork(value = 1, jvmArgs = "-Xmx4g")
 @SuppressWarnings("this-escape") // JMH subclasses it, and the auctioneer only stores its buyer
-public class AuctionBenchmark implements Buyer<String> {
+public class AuctionBenchmark implements Buyer, Reservation {
     private static final long SEED = 7;
     private static final long MAX_MATCHING_NANOS = 2_000_000;
     private static final int REQUESTS = 1 << 16;
@@ -72,11 +75,13 @@ public class AuctionBenchmark implements Buyer<String> {
     @Param({"40000", "400000"})
     public int campaigns;
 
-    private final Auctioneer<String> auctioneer = new Auctioneer<>(this, SEED);
-    private final List<CampaignIndex.Entry<String>> entries = new ArrayList<>();
+    private final Auctioneer auctioneer = new Auctioneer(this, SEED);
+    private final List<Offer> entries = new ArrayList<>();
+    private final JsonOutput response = new JsonOutput();
+    private IndexWriter writer = new IndexWriter();
     private final byte[][] bodies = new byte[REQUESTS][];
     private final byte[] received = new byte[Auctioneer.MAX_BODY_BYTES];
-    private CampaignIndex<String> index = CampaignIndex.empty();
+    private CampaignIndex index = CampaignIndex.EMPTY;
     private long[] fundedSlots = {};
     private int turn;
     private long firstLookNanos;
@@ -89,10 +94,7 @@ public class AuctionBenchmark implements Buyer<String> {
 
         for (Campaign campaign : drawn.campaigns()) {
             funded.set(entries.size(), campaign.totalBudgetNanoUsd().isEmpty());
-            entries.add(new CampaignIndex.Entry<>(
-                    entries.size(),
-                    campaign.id(),
-                    CampaignJson.parse(CampaignLines.line(campaign)).offer()));
+            entries.add(CampaignJson.parse(CampaignLines.line(campaign)).offer());
         }
         fundedSlots = funded.toLongArray();
         index = build();
@@ -141,7 +143,12 @@ public class AuctionBenchmark implements Buyer<String> {
 
     int bid() {
         firstLookNanos = 0;
-        return auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
+        int bids = auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
+        if (bids > 0) {
+            response.clear();
+            auctioneer.writeResponse(EXCHANGE, response);
+        }
+        return bids;
     }
 
     /** The number of bids, or -1 for a body that is refused. */
@@ -153,26 +160,32 @@ public class AuctionBenchmark implements Buyer<String> {
     void add(List<String> lines) {
         for (String line : lines) {
             funded.set(entries.size());
-            entries.add(new CampaignIndex.Entry<>(
-                    entries.size(), "added", CampaignJson.parse(line).offer()));
+            entries.add(CampaignJson.parse(line).offer());
         }
         fundedSlots = funded.toLongArray();
         index = build();
     }
 
     @Benchmark
-    public CampaignIndex<String> build() {
-        return CampaignIndex.<String>empty().with(entries);
+    public CampaignIndex build() {
+        writer = new IndexWriter();
+        for (int slot = 0; slot < entries.size(); slot++) {
+            writer.put(slot, 1, entries.get(slot));
+        }
+        return writer.tidy();
     }
 
     @Benchmark
-    public CampaignIndex<String> editOne() {
-        return index.with(List.of(entries.get(turn++ % campaigns)));
+    public CampaignIndex editOne() {
+        int slot = turn++ % campaigns;
+        writer.put(slot, 1, entries.get(slot));
+        return writer.publish();
     }
 
     @Benchmark
-    public CampaignIndex<String> repriceOne() {
-        return index.repriced(new int[] {turn++ % campaigns}, new long[] {2_000_000_000}, 1);
+    public CampaignIndex repriceOne() {
+        writer.reprice(turn++ % campaigns, 2_000_000_000);
+        return writer.publish();
     }
 
     @Override
@@ -193,25 +206,25 @@ public class AuctionBenchmark implements Buyer<String> {
     }
 
     @Override
-    public boolean reserve(Bid<String> bid) {
-        return true;
+    public Reservation reserve(Bid bid) {
+        return this;
     }
 
     @Override
-    public void writeBidId(Bid<String> bid, JsonOutput out) {
+    public void writeBidId(JsonOutput out) {
         out.number(turn & Integer.MAX_VALUE);
     }
 
     @Override
-    public void writeWinUrl(Bid<String> bid, JsonOutput out) {
+    public void writeWinUrl(Bid bid, JsonOutput out) {
         out.raw(NOTICE_URL);
     }
 
     @Override
-    public void writeLossUrl(Bid<String> bid, JsonOutput out) {
+    public void writeLossUrl(Bid bid, JsonOutput out) {
         out.raw(NOTICE_URL);
     }
 
     @Override
-    public void countMatches(String campaign, MatchOutcome outcome, int impressions) {}
+    public void countMatches(int slot, MatchOutcome outcome, int impressions) {}
 }

@@ -1,11 +1,11 @@
 package org.tamberlane.auction;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.index.IndexedCampaign;
 import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.MalformedRequest;
@@ -13,17 +13,16 @@ import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestReader;
+import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.response.ResponseWriter;
-import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 
 /**
- * Turns a bid request into a bid response. Each bidding thread has its own, and calls {@link #read} and then
- * {@link #bid}. For each imp, the dearest campaign that matches and can reserve the cost makes the bid.
- *
- * @param <T> what the caller attached to each campaign in the index
+ * Turns a bid request into a bid response, in stages that each bidding thread runs on an auctioneer of its own. {@link #read}
+ * decodes it. For each imp, {@link #bid} matches campaigns from the dearest down, prices a bid for each and asks to reserve its cost, until
+ * one has the money. {@link #writeResponse} encodes the bids.
  */
-public final class Auctioneer<T> {
+public final class Auctioneer {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
 
     private static final int BYTES_PER_WORK = 64;
@@ -31,29 +30,28 @@ public final class Auctioneer<T> {
     private final RequestReader reader = new RequestReader();
     private final BidRequest request = reader.request();
     private final Opportunity opportunity = new Opportunity(request);
-    private final Fit fit = new Fit();
-    private final Bid<T> bid = new Bid<>(opportunity, fit);
+    private final Bid[] bids = new Bid[Limits.IMPS];
 
-    private final Buyer<T> buyer;
+    private final Buyer buyer;
 
     private final Work work;
-    private final Candidates<T> candidates;
-    private final Losers<T> losers;
-    private final ResponseWriter<T> writer;
+    private final Candidates candidates;
+    private final Losers losers;
+    private int bidCount;
 
     private boolean requestIsValid;
     private String problem = "";
     private NoBidReason noBidReason = NoBidReason.NO_FUNDED_MATCH;
 
     /** The seed decides draws between equal campaigns, so threads should have different ones. */
-    public Auctioneer(Buyer<T> buyer, long seed) {
+    public Auctioneer(Buyer buyer, long seed) {
         this.buyer = buyer;
 
         var random = new SplittableRandom(seed);
         work = new Work(buyer::isOutOfTime);
-        candidates = new Candidates<>(opportunity, random, work);
-        losers = new Losers<>(opportunity, buyer, random, work);
-        writer = new ResponseWriter<>(buyer);
+        candidates = new Candidates(opportunity, random, work);
+        losers = new Losers(opportunity, buyer, random, work);
+        Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
     }
 
     /** Reads a body, and keeps no reference to it. False if it is malformed or past a limit: see {@link #problem}. */
@@ -84,10 +82,11 @@ public final class Auctioneer<T> {
     }
 
     /** Bids on the request last read, and returns the number of bids. Each has been reserved with the {@link Buyer}. */
-    public int bid(CampaignIndex<T> index, ExchangeSettings exchange, long wallMillis) {
+    public int bid(CampaignIndex index, ExchangeSettings exchange, long wallMillis) {
         if (!requestIsValid) {
             throw new IllegalStateException("no valid request has been read");
         }
+        bidCount = 0;
         opportunity.open(exchange, wallMillis);
         NoBidReason refusal = refusalOfRequest();
         if (refusal != null) {
@@ -99,29 +98,25 @@ public final class Auctioneer<T> {
         work.start();
         losers.start();
         long postings = candidates.start(index, fundedSlots);
-        int bids = 0;
         for (int i = 0; i < request.imps.size(); i++) {
             opportunity.select(request.imps.get(i));
             NoBidReason reason = work.isOutOfTime() ? NoBidReason.TOO_COSTLY : refusalOfImp();
             if (reason == null) {
-                reason = auction(i, exchange, bids);
+                reason = auction(i, bids[bidCount]);
             }
             if (reason == null) {
-                bids++;
+                bidCount++;
             } else if (reason.compareTo(noBidReason) > 0) {
                 noBidReason = reason;
             }
         }
         losers.count(index, postings, fundedSlots);
-        if (bids > 0) {
-            writer.finish(exchange);
-        }
-        return bids;
+        return bidCount;
     }
 
-    /** The response's JSON, after {@link #bid} has made at least one bid. */
-    public JsonOutput response() {
-        return writer.output();
+    /** Appends the response's JSON, after {@link #bid} has made at least one bid. */
+    public void writeResponse(ExchangeSettings exchange, JsonOutput out) {
+        ResponseWriter.write(bids, bidCount, exchange, buyer.winWindowSeconds(), out);
     }
 
     /** After {@link #bid} has made none. */
@@ -157,27 +152,27 @@ public final class Auctioneer<T> {
     }
 
     /** Bids on the selected imp and returns null, or says why not. */
-    private @Nullable NoBidReason auction(int imp, ExchangeSettings exchange, int position) {
+    private @Nullable NoBidReason auction(int imp, Bid bid) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
         work.add(opportunity.listed / 4);
-        candidates.startImp(imp);
-        for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
-            bid.propose(campaign, position);
-            if (buyer.reserve(bid)) {
-                int written = position == 0 ? 0 : writer.output().length();
-                writer.add(bid, opportunity.imp, campaign.texts, fit, exchange);
-                work.add((writer.output().length() - written) / BYTES_PER_WORK);
-                buyer.countMatches(campaign.attachment, MatchOutcome.BID, 1);
-                losers.noteAuction(imp, campaign);
+        candidates.startImp();
+        while (candidates.next(bid.fit)) {
+            bid.price(imp);
+            Reservation reservation = buyer.reserve(bid);
+            if (reservation != null) {
+                bid.setReservation(reservation);
+                work.add(AdTexts.size(bid) / BYTES_PER_WORK);
+                buyer.countMatches(bid.slot(), MatchOutcome.BID, 1);
+                losers.noteAuction(imp, bid.slot());
                 return null;
             }
-            losers.noteRefusal(campaign);
+            losers.noteRefusal(bid.slot());
             reason = NoBidReason.NO_MONEY;
         }
         if (work.isOutOfTime()) {
             return NoBidReason.TOO_COSTLY;
         }
-        losers.noteAuction(imp, null);
+        losers.noteAuction(imp, Losers.NO_WINNER);
         return reason;
     }
 }

@@ -4,43 +4,51 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.index.IndexedCampaign;
+import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.response.AdTexts;
+import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 
-/** The bid being made. One object is reused for all of a thread's bids, so it is valid only during a call. */
-public final class Bid<T> {
+/**
+ * One bid of a response. The object is reused, so it is valid only until the next request is read. It holds numbers
+ * where it can, since storing a reference costs a collector's barrier.
+ */
+public final class Bid {
     private static final long IMPRESSIONS_PER_PRICE = 1000;
+
     /** Costs stop here, so that sums of a few cannot overflow. */
     public static final BigDecimal BEYOND_ANY_BUDGET = BigDecimal.valueOf(Long.MAX_VALUE / 4);
 
+    public final Fit fit = new Fit();
+
+    private final Candidates candidates;
     private final Opportunity opportunity;
-    private final Fit fit;
-    private final Text creativeId = new Text();
-    private @Nullable IndexedCampaign<T> campaign;
-    private int position;
+    private final BidRequest request;
+    private final JsonOutput creativeId = new JsonOutput();
+    private @Nullable Reservation reservation;
+    private int imp;
+    private long multiplierMillionths;
     private long costNanoUsd;
 
-    Bid(Opportunity opportunity, Fit fit) {
+    Bid(Opportunity opportunity, Candidates candidates) {
+        this.candidates = candidates;
         this.opportunity = opportunity;
-        this.fit = fit;
-    }
-
-    /** Becomes the bid of a campaign that has just matched. */
-    void propose(IndexedCampaign<T> matched, int positionInResponse) {
-        campaign = matched;
-        position = positionInResponse;
-        costNanoUsd = costNanoUsd(fit.cpmNanoUsd, multiplierMillionths());
+        request = opportunity.request;
     }
 
     /** What a win at this price costs: a thousandth of it for each impression billed, rounded up. */
     public static long costNanoUsd(long cpmNanoUsd, long multiplierMillionths) {
-        if (multiplierMillionths == Imp.ONE_IN_MILLIONTHS) {
-            return Math.ceilDiv(cpmNanoUsd, IMPRESSIONS_PER_PRICE);
+        long product = cpmNanoUsd * multiplierMillionths;
+        if (Math.multiplyHigh(cpmNanoUsd, multiplierMillionths) == 0 && product >= 0) {
+            return Math.ceilDiv(product, IMPRESSIONS_PER_PRICE * Imp.ONE_IN_MILLIONTHS);
         }
         return BigDecimal.valueOf(cpmNanoUsd, 3)
                 .multiply(BigDecimal.valueOf(multiplierMillionths, 6))
@@ -49,13 +57,46 @@ public final class Bid<T> {
                 .longValueExact();
     }
 
-    /** Its place among the bids of this response, from 0. */
-    public int position() {
-        return position;
+    /** Works out the cost, once a campaign has matched the imp at this place in the request. */
+    void price(int impPlace) {
+        imp = impPlace;
+        multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
+        costNanoUsd = costNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
     }
 
-    public T campaign() {
-        return Objects.requireNonNull(campaign).attachment;
+    void setReservation(Reservation made) {
+        reservation = made;
+    }
+
+    public Reservation reservation() {
+        return Objects.requireNonNull(reservation);
+    }
+
+    /** The campaign's. */
+    public int slot() {
+        return fit.slot;
+    }
+
+    /** The one that the campaign was indexed under. */
+    public long revision() {
+        return CampaignRules.revision(page(), row());
+    }
+
+    public long[] page() {
+        return candidates.index().page(fit.address);
+    }
+
+    public int row() {
+        return CampaignIndex.row(fit.address);
+    }
+
+    public Imp imp() {
+        return request.imps.get(imp);
+    }
+
+    /** Null in the open auction. */
+    public @Nullable Deal deal() {
+        return fit.deal == Fit.NO_DEAL ? null : request.marketplace(imp()).deals.get(fit.deal);
     }
 
     /** The price: the campaign's own, or less under a fixed-price deal. */
@@ -69,14 +110,13 @@ public final class Bid<T> {
     }
 
     public long multiplierMillionths() {
-        return opportunity.request.multiplierMillionths(opportunity.imp, fit.durationSeconds);
+        return multiplierMillionths;
     }
 
     /** The least price that a notice can rightly state. Only a second-price auction with no floor can clear at zero. */
     public long leastCpmNanoUsd() {
-        int type =
-                fit.deal == null || fit.deal.auctionType == 0 ? opportunity.request.auctionType : fit.deal.auctionType;
-        return switch (type) {
+        Deal deal = deal();
+        return switch (deal == null || deal.auctionType == 0 ? request.auctionType : deal.auctionType) {
             case Deal.FIRST_PRICE -> Math.max(1, fit.floorCpmNanoUsd);
             case Deal.FIXED_PRICE -> 1; // The seller may discount an agreed price.
             default -> fit.floorCpmNanoUsd > 0 ? 1 : 0; // Sellers may clear under a soft floor.
@@ -85,28 +125,27 @@ public final class Bid<T> {
 
     /** How long after the bid the exchange expects to bill it, or 0 if it doesn't say. */
     public int billingDelaySeconds() {
-        return opportunity.imp.billingDelaySeconds(opportunity.wallMillis);
+        return imp().billingDelaySeconds(opportunity.wallMillis);
     }
 
     /** Whether the request is a test, whose wins are not billable. */
     public boolean test() {
-        return opportunity.request.test;
+        return request.test;
     }
 
-    public int creativeIndex() {
-        return fit.creativeIndex;
-    }
-
-    public Text creativeId() {
-        return Objects.requireNonNull(campaign).texts.creativeId(fit.creativeIndex, creativeId);
+    /** In UTF-8. */
+    public JsonOutput creativeId() {
+        creativeId.clear();
+        AdTexts.fillCreativeId(this, creativeId);
+        return creativeId;
     }
 
     /** Valid UTF-8 of at most {@link Limits#ID_BYTES} bytes, as is the imp's id. */
     public Text requestId() {
-        return opportunity.request.id;
+        return request.id;
     }
 
     public Text impId() {
-        return opportunity.imp.id;
+        return imp().id;
     }
 }

@@ -1,43 +1,77 @@
 package org.tamberlane.auction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
-/**
- * How one exchange differs from another in what it sends and expects.
- *
- * @param name what campaigns call it in their targeting
- * @param seat our seat there, or null if it gave us none
- * @param bidExt a JSON object sent as every bid's {@code ext}, or null
- * @param defaultTmaxMillis stands in for a missing {@code tmax}
- * @param finalLosses whether a loss notice rules out a later win, in which case bids carry {@code lurl}
- */
-public record ExchangeSettings(
-        String name,
-        @Nullable String seat,
-        @Nullable String bidExt,
-        int defaultTmaxMillis,
-        boolean finalLosses,
-        PriceFormat price,
-        PrivacyTerms privacy,
-        OwnCodes ownCodes) {
+/** How one exchange differs from another in what it sends and expects. Immutable. */
+public final class ExchangeSettings {
     public static final int DEFAULT_TMAX_MILLIS = 80;
 
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-    public ExchangeSettings {
+    private final String name;
+    private final @Nullable String seat;
+    private final @Nullable String bidExt;
+    private final int defaultTmaxMillis;
+    private final boolean finalLosses;
+    private final PriceFormat price;
+    private final PrivacyTerms privacy;
+    private final OwnCodes ownCodes;
+
+    // Worked out once, as every request or bid needs them.
+    private final long nameKey;
+    private final long seatKey;
+    private final byte[] nameBytes;
+    private final byte[] bidEnd;
+    private final byte[] responseEnd;
+
+    /**
+     * Throws {@link IllegalArgumentException} for settings that no bid could be made under.
+     *
+     * @param name what campaigns call it in their targeting
+     * @param seat our seat there, or null if it gave us none
+     * @param bidExt a JSON object sent as every bid's {@code ext}, or null
+     * @param defaultTmaxMillis stands in for a missing {@code tmax}
+     * @param finalLosses whether a loss notice rules out a later win, in which case bids carry {@code lurl}
+     */
+    public ExchangeSettings(
+            String name,
+            @Nullable String seat,
+            @Nullable String bidExt,
+            int defaultTmaxMillis,
+            boolean finalLosses,
+            PriceFormat price,
+            PrivacyTerms privacy,
+            OwnCodes ownCodes) {
         if (defaultTmaxMillis <= 0) {
             throw new IllegalArgumentException("the default tmax must be positive");
         }
         if (bidExt != null) {
             requireObject(bidExt);
         }
+        this.name = name;
+        this.seat = seat;
+        this.bidExt = bidExt;
+        this.defaultTmaxMillis = defaultTmaxMillis;
+        this.finalLosses = finalLosses;
+        this.price = price;
+        this.privacy = privacy;
+        this.ownCodes = ownCodes;
+        nameKey = Kind.EXCHANGE.key(name);
+        seatKey = seat == null ? Kind.NO_KEY : Kind.SEAT.key(seat);
+        nameBytes = name.getBytes(UTF_8);
+        bidEnd = (bidExt == null ? "\"}" : "\",\"ext\":" + bidExt + "}").getBytes(UTF_8);
+        responseEnd = (seat == null ? "]}]}" : "],\"seat\":" + new JsonOutput().quoted(seat) + "}]}").getBytes(UTF_8);
     }
 
     /** An exchange that follows the specification and needs no seat. */
@@ -59,6 +93,53 @@ public record ExchangeSettings(
 
     public ExchangeSettings withOwnCodes(OwnCodes codes) {
         return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, privacy, codes);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public int defaultTmaxMillis() {
+        return defaultTmaxMillis;
+    }
+
+    public boolean finalLosses() {
+        return finalLosses;
+    }
+
+    public PriceFormat price() {
+        return price;
+    }
+
+    public PrivacyTerms privacy() {
+        return privacy;
+    }
+
+    public OwnCodes ownCodes() {
+        return ownCodes;
+    }
+
+    public long nameKey() {
+        return nameKey;
+    }
+
+    public long seatKey() {
+        return seatKey;
+    }
+
+    /** In UTF-8. Not to be changed, nor are the two below. */
+    public byte[] nameBytes() {
+        return nameBytes;
+    }
+
+    /** What follows the markup of each bid. */
+    public byte[] bidEnd() {
+        return bidEnd;
+    }
+
+    /** What follows the last bid. */
+    public byte[] responseEnd() {
+        return responseEnd;
     }
 
     private static void requireObject(String bidExt) {

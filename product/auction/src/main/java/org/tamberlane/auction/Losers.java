@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.index.IndexedCampaign;
 import org.tamberlane.auction.index.Slots;
 import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.rules.Fit;
@@ -17,20 +15,20 @@ import org.tamberlane.auction.rules.Opportunity;
  * Counts for the funnel the campaigns that matched an imp and did not bid. It does so for a sample of the imps, after
  * the request's auctions, and where many campaigns could match, for a sample of those. Reused by one thread.
  */
-final class Losers<T> {
+final class Losers {
     /** The most campaigns that are tried for an imp. */
     private static final int SAMPLED_POSTINGS = 128;
 
     /** A sample passes over all of a request's postings, so a request with more than this many is sampled less often. */
     private static final int USUAL_POSTINGS = 4096;
 
-    private static final int NO_WINNER = -1;
+    static final int NO_WINNER = -1;
 
     private final Opportunity opportunity;
-    private final Buyer<T> buyer;
+    private final Buyer buyer;
     private final SplittableRandom random;
     private final FunnelSampler sampler;
-    private final Candidates<T> candidates;
+    private final Candidates candidates;
     private final Fit fit = new Fit();
 
     /** Three numbers for each imp that was picked: its place in the request, its weight and its winner's slot. */
@@ -39,12 +37,12 @@ final class Losers<T> {
     private final IntArrayList refusedSlots = new IntArrayList();
     private long[] sampledSlots = {};
 
-    Losers(Opportunity opportunity, Buyer<T> buyer, SplittableRandom random, Work work) {
+    Losers(Opportunity opportunity, Buyer buyer, SplittableRandom random, Work work) {
         this.opportunity = opportunity;
         this.buyer = buyer;
         this.random = random;
         sampler = new FunnelSampler(random);
-        candidates = new Candidates<>(opportunity, random, work);
+        candidates = new Candidates(opportunity, random, work);
     }
 
     void start() {
@@ -52,21 +50,21 @@ final class Losers<T> {
         refusedSlots.clear();
     }
 
-    void noteRefusal(IndexedCampaign<T> campaign) {
-        refusedSlots.add(campaign.slot);
+    void noteRefusal(int slot) {
+        refusedSlots.add(slot);
     }
 
-    void noteAuction(int imp, @Nullable IndexedCampaign<T> winner) {
+    void noteAuction(int imp, int winnerSlot) {
         int weight = sampler.nextWeight(opportunity.wallMillis);
         if (weight > 0) {
             picks.add(imp);
             picks.add(weight);
-            picks.add(winner == null ? NO_WINNER : winner.slot);
+            picks.add(winnerSlot);
         }
     }
 
     /** {@code postings} is how many the request's keys have. */
-    void count(CampaignIndex<T> index, long postings, long[] fundedSlots) {
+    void count(CampaignIndex index, long postings, long[] fundedSlots) {
         if (picks.isEmpty() || postings == 0) {
             return;
         }
@@ -84,17 +82,17 @@ final class Losers<T> {
             opportunity.select(opportunity.request.imps.get(picks.getInt(pick)));
             int weight = (int) Math.min(rarity * stride * picks.getInt(pick + 1), Integer.MAX_VALUE);
             int winner = picks.getInt(pick + 2);
-            candidates.startImp(picks.getInt(pick));
-            for (IndexedCampaign<T> campaign; (campaign = candidates.next(fit)) != null; ) {
-                if (campaign.slot != winner) {
+            candidates.startImp();
+            while (candidates.next(fit)) {
+                if (fit.slot != winner) {
                     boolean outbid = winner != NO_WINNER
-                            && Slots.has(fundedSlots, campaign.slot)
-                            && Arrays.binarySearch(refusedSlots.elements(), 0, refused, campaign.slot) < 0;
-                    buyer.countMatches(
-                            campaign.attachment, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
+                            && Slots.has(fundedSlots, fit.slot)
+                            && Arrays.binarySearch(refusedSlots.elements(), 0, refused, fit.slot) < 0;
+                    buyer.countMatches(fit.slot, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
                 }
             }
         }
+        candidates.finish();
     }
 
     /** Takes one slot in every {@code stride}, a power of two, from a random one on. */

@@ -105,7 +105,7 @@ class AuctionTest {
 
     @Test
     void anEditLeavesTheOlderIndexAsItWas() {
-        CampaignIndex<String> before = market.index;
+        CampaignIndex before = market.index;
         market.add("low", "4", "", BANNER);
         market.remove("middle");
         assertThat(market.answer(BANNER_IMP, "")).isEqualTo("low");

@@ -67,7 +67,7 @@ class IndexPropertyTest {
         Set<String> unfunded = new HashSet<>();
         for (int count : new int[] {10_000, 1_300, 280, 20, 0, 100, 0, 5_000}) {
             if (count == 0) {
-                market.index = market.index.tidied();
+                market.index = market.writer.tidy();
             } else {
                 edit(market, offers, unfunded, count);
                 reprice(market, offers, count / 8);

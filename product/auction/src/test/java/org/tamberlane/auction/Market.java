@@ -17,13 +17,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 
 /** An auctioneer with campaigns and a buyer that has money unless told otherwise. JSON here may use ' for ". */
-final class Market implements Buyer<String> {
+final class Market implements Buyer, Reservation {
     static final ObjectMapper JSON = new ObjectMapper()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     static final String BANNER = "'type':'banner','sizes':['300x250'],'markup':'<img src=x>'";
@@ -37,7 +38,7 @@ final class Market implements Buyer<String> {
              {'type':'image','image_type':3,'url':'https://acme.example/a.png?v=1','width':1200,'height':627}]""";
     static final String BANNER_IMP = "'banner':{'w':300,'h':250}";
 
-    final Auctioneer<String> auctioneer = new Auctioneer<>(this, 1);
+    final Auctioneer auctioneer = new Auctioneer(this, 1);
     final Set<String> refusing = new HashSet<>();
     final List<String> asked = new ArrayList<>();
     final List<Long> askedCpmNanoUsd = new ArrayList<>();
@@ -47,9 +48,13 @@ final class Market implements Buyer<String> {
     long leastCpmNanoUsd;
     long looksLeft = Long.MAX_VALUE;
     Instant now = Instant.parse("2027-01-04T12:00:00Z");
-    CampaignIndex<String> index = CampaignIndex.empty();
+    final IndexWriter writer = new IndexWriter();
+    CampaignIndex index = CampaignIndex.EMPTY;
 
     private final Map<String, Integer> slots = new HashMap<>();
+    private final List<String> ids = new ArrayList<>();
+    final JsonOutput response = new JsonOutput();
+    private int written;
     private final BitSet funded = new BitSet();
     private long[] fundedWords = {};
 
@@ -80,13 +85,14 @@ final class Market implements Buyer<String> {
     }
 
     Market put(List<Offer> offers) {
-        List<CampaignIndex.Entry<String>> entries = new ArrayList<>();
         for (Offer offer : offers) {
-            slots.putIfAbsent(offer.id(), slots.size());
-            entries.add(new CampaignIndex.Entry<>(slots.get(offer.id()), offer.id(), offer));
+            if (slots.putIfAbsent(offer.id(), slots.size()) == null) {
+                ids.add(offer.id());
+            }
+            writer.put(slots.get(offer.id()), 1, offer);
             fund(offer.id(), true);
         }
-        index = index.with(entries);
+        index = writer.publish();
         return this;
     }
 
@@ -99,19 +105,20 @@ final class Market implements Buyer<String> {
         Market fresh = new Market();
         fresh.exchange = exchange;
         fresh.index = index;
+        fresh.ids.addAll(ids);
         fresh.fundedWords = fundedWords;
         return fresh;
     }
 
     void reprice(List<Offer> offers) {
-        index = index.repriced(
-                offers.stream().mapToInt(offer -> slots.get(offer.id())).toArray(),
-                offers.stream().mapToLong(offer -> offer.bidCpm().nanoUsd()).toArray(),
-                offers.size());
+        offers.forEach(
+                offer -> writer.reprice(slots.get(offer.id()), offer.bidCpm().nanoUsd()));
+        index = writer.publish();
     }
 
     void remove(String id) {
-        index = index.with(List.of(new CampaignIndex.Entry<>(slots.get(id), id, null)));
+        writer.remove(slots.get(id));
+        index = writer.publish();
     }
 
     void fund(String id, boolean hasMoney) {
@@ -131,6 +138,9 @@ final class Market implements Buyer<String> {
         if (auctioneer.bid(index, exchange, now.toEpochMilli()) == 0) {
             return auctioneer.noBidReason().name();
         }
+        response.clear();
+        written = 0;
+        auctioneer.writeResponse(exchange, response);
         return String.join(" ", response().findValuesAsText("cid"));
     }
 
@@ -145,7 +155,7 @@ final class Market implements Buyer<String> {
     }
 
     JsonNode response() {
-        return parse(auctioneer.response().toString());
+        return parse(response.toString());
     }
 
     JsonNode firstBid() {
@@ -180,30 +190,30 @@ final class Market implements Buyer<String> {
     }
 
     @Override
-    public boolean reserve(Bid<String> bid) {
-        asked.add(bid.campaign());
+    public Reservation reserve(Bid bid) {
+        asked.add(ids.get(bid.slot()));
         askedCpmNanoUsd.add(bid.cpmNanoUsd());
         leastCpmNanoUsd = bid.leastCpmNanoUsd();
-        return !refusing.contains(bid.campaign()) && reservedNanoUsd.add(bid.costNanoUsd());
+        return !refusing.contains(ids.get(bid.slot())) && reservedNanoUsd.add(bid.costNanoUsd()) ? this : null;
     }
 
     @Override
-    public void writeBidId(Bid<String> bid, JsonOutput out) {
-        out.raw('b').number(bid.position());
+    public void writeBidId(JsonOutput out) {
+        out.raw('b').number(written++);
     }
 
     @Override
-    public void writeWinUrl(Bid<String> bid, JsonOutput out) {
+    public void writeWinUrl(Bid bid, JsonOutput out) {
         out.raw("https://n.example/win/1?p=").raw(exchange.price().macro());
     }
 
     @Override
-    public void writeLossUrl(Bid<String> bid, JsonOutput out) {
+    public void writeLossUrl(Bid bid, JsonOutput out) {
         out.raw("https://n.example/loss");
     }
 
     @Override
-    public void countMatches(String campaign, MatchOutcome outcome, int impressions) {
-        funnel.merge(campaign + " " + outcome, impressions, Integer::sum);
+    public void countMatches(int slot, MatchOutcome outcome, int impressions) {
+        funnel.merge(ids.get(slot) + " " + outcome, impressions, Integer::sum);
     }
 }

@@ -50,7 +50,7 @@ public final class RequestFuzzer {
     /** The response of a new auctioneer with the target's campaigns. */
     static String response(byte[] body) {
         Market fresh = MARKET.withFreshAuctioneer();
-        return fresh.answer(body) + fresh.auctioneer.response();
+        return fresh.answer(body) + fresh.response;
     }
 
     private static void checkResponse(byte[] body, JsonNode response) {

@@ -38,6 +38,9 @@ class SiftingPropertyTest {
                 crowd.refusing.add("c" + number);
             }
             crowd.put(offers);
+            if (edited == alone.length || edited == 12) { // which finds the exclusions anew
+                crowd.index = crowd.writer.tidy();
+            }
             for (int i = 0; i < 25; i++) {
                 matches += compare(crowd, alone);
             }

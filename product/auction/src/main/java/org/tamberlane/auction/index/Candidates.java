@@ -1,100 +1,91 @@
 package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 
-/**
- * Walks the campaigns that match an imp: each once, dearest first, and those of equal price in random order. The index is
- * read once for all of a request's imps. Reused by one thread.
- */
-public final class Candidates<T> {
+/** Walks the campaigns that match an imp: each once, dearest first, and those of equal price in random order. Reused by one thread. */
+public final class Candidates {
+    private static final long NANO_USD_PER_MICRO_USD = 1000;
+
     private final Opportunity opportunity;
     private final SplittableRandom random;
     private final Work work;
-    private final RequestKeys keys = new RequestKeys();
+    private final RequestKeys keys;
     private final Sieve sieve;
+    private final Lists lists;
 
-    /** Those at the current price that have not been tried: the layer in the high half, the ordinal in the low. */
+    /** Those at the current price that have not been tried, as {@link Lists#takeDearest} gives them. */
     private final LongArrayList tied = new LongArrayList();
 
-    private Layer<T, Postings>[] layers = CampaignIndex.<T>empty().postings.all;
-    private Shortlist[] shortlists = {};
     private long signature;
-    private long leastPrice;
+    private long floor;
     private long tiedPrice;
 
     public Candidates(Opportunity opportunity, SplittableRandom random, Work work) {
         this.opportunity = opportunity;
         this.random = random;
         this.work = work;
+        keys = new RequestKeys(opportunity);
         sieve = new Sieve(opportunity, work);
+        lists = new Lists(keys, sieve, work);
     }
 
     /** Starts on a request, among the campaigns in a bitmap of slots. Returns how many postings its keys have in all. */
-    public long start(CampaignIndex<T> index, long[] slots) {
-        layers = index.postings.all;
-        while (shortlists.length < layers.length) {
-            shortlists = Arrays.copyOf(shortlists, shortlists.length + 1);
-            shortlists[shortlists.length - 1] = new Shortlist(keys, sieve, work);
-        }
-        keys.read(opportunity);
+    public long start(CampaignIndex index, long[] slots) {
+        keys.read(index.anchorSorts);
         sieve.start(index, slots);
-        long postings = 0;
-        for (int layer = 0; layer < layers.length; layer++) {
-            postings += shortlists[layer].start(layers[layer]);
-        }
-        return postings;
+        return lists.find(index.layers);
     }
 
-    /** Starts on the imp that the opportunity has selected, which has this place in the request. */
-    public void startImp(int imp) {
-        signature = keys.signatureOf(imp);
-        leastPrice = Rank.lowest(opportunity.lowestFloorCpmNanoUsd());
+    /** The one that the request started on. */
+    public CampaignIndex index() {
+        return sieve.index();
+    }
+
+    /** Lets go of the index, whose pages would otherwise stay in memory until the next request. */
+    public void finish() {
+        sieve.start(CampaignIndex.EMPTY, sieve.slots());
+    }
+
+    /** Starts on the imp that the opportunity has selected. */
+    public void startImp() {
+        signature = Signature.of(opportunity);
+        floor = Math.ceilDiv(opportunity.lowestFloorCpmNanoUsd(), NANO_USD_PER_MICRO_USD);
         tied.clear();
-        for (int layer = 0; layer < layers.length; layer++) {
-            shortlists[layer].rewind();
-        }
+        lists.startImp();
     }
 
-    /** The next campaign that matches, with how in the fit. Null if there is none, or the time is up. */
-    public @Nullable IndexedCampaign<T> next(Fit fit) {
-        while (!tied.isEmpty() || gatherNextPrice()) {
+    /** Puts the next campaign that matches in the fit. False if there is none, or the time is up. */
+    public boolean next(Fit fit) {
+        while (!tied.isEmpty() || takeNextPrice()) {
             int last = tied.size() - 1;
             long drawn = tied.set(last == 0 ? 0 : random.nextInt(last + 1), tied.getLong(last));
-            tied.removeLong(last);
-            IndexedCampaign<T> campaign = layers[(int) (drawn >>> Integer.SIZE)].run.campaigns[(int) drawn];
-            work.add(campaign.rules.cost(opportunity));
+            tied.popLong();
+            fit.slot = (int) (drawn >>> Integer.SIZE);
+            fit.address = (int) drawn;
+            long[] page = index().page(fit.address);
+            int row = CampaignIndex.row(fit.address);
+            work.add(CampaignRules.cost(page, row, opportunity));
             if (work.isOutOfTime()) { // Then a dearer one, or one as dear, may have been missed.
-                return null;
+                return false;
             }
-            if (campaign.rules.match(opportunity, Rank.cpmNanoUsd(tiedPrice), random, fit)) {
-                return campaign;
+            if (CampaignRules.match(page, row, opportunity, tiedPrice * NANO_USD_PER_MICRO_USD, random, fit)) {
+                return true;
             }
             sieve.countRejected();
         }
-        return null;
+        return false;
     }
 
-    private boolean gatherNextPrice() {
-        long best = Shortlist.NO_PRICE;
-        for (int layer = 0; layer < layers.length; layer++) {
-            best = Math.max(best, shortlists[layer].peek(layers[layer], signature, Math.max(leastPrice, best)));
+    private boolean takeNextPrice() {
+        tiedPrice = lists.takeDearest(index().layers, signature, floor, tied);
+        if (tied.size() > 1) {
+            tied.size(KeySet.sortDistinct(tied.elements(), 0, tied.size()));
         }
-        if (best == Shortlist.NO_PRICE) {
-            return false;
-        }
-        tiedPrice = best;
-        for (int layer = 0; layer < layers.length; layer++) {
-            while (shortlists[layer].peek(layers[layer], signature, best) == best) {
-                tied.add((long) layer << Integer.SIZE | shortlists[layer].take());
-            }
-        }
-        work.addScanned(4 * tied.size());
-        // Sifting may have removed the dearest on the way.
-        return !tied.isEmpty() || gatherNextPrice();
+        return tiedPrice != Lists.NO_PRICE;
     }
 }

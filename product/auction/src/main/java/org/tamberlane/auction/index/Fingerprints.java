@@ -1,7 +1,7 @@
 package org.tamberlane.auction.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.tamberlane.auction.key.KeySet;
 
 /**
  * A filter on a second targeting list, such as the segments of a campaign that is filed under properties. The campaign's
@@ -29,10 +29,10 @@ final class Fingerprints {
     }
 
     /** Forgets the keys marked before. */
-    void mark(KeySet keys, int count) {
+    void mark(LongArrayList keys) {
         Arrays.fill(marked, 0);
-        for (int i = 0; i < count; i++) {
-            int hash = (int) keys.get(i) & MASK;
+        for (int i = 0; i < keys.size(); i++) {
+            int hash = (int) keys.getLong(i) & MASK;
             marked[hash / Long.SIZE] |= 1L << hash;
         }
     }

@@ -1,95 +1,133 @@
 package org.tamberlane.auction.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Imp;
-import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Marketplace;
-import org.tamberlane.auction.request.Place;
+import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.Opportunity;
 
-/** A request as the index sees it: the keys to look up for all its imps, and the tests on a posting. Reused by one thread. */
+/** A request as the index sees it: the keys to look up for all its imps. Reused by one thread. */
 final class RequestKeys {
-    private final KeySet keys = new KeySet();
+    private static final int ALL_LISTS = (1 << Anchors.NO_LIST) - 1;
+
+    private final Opportunity opportunity;
+    private final LongArrayList keys = new LongArrayList();
+    private final KeySet deals = new KeySet();
+    private final LongArrayList allKeys = new LongArrayList();
     private final Fingerprints fingerprints = new Fingerprints();
-
-    /** Where every imp is in a private auction only the deals, which come first, are looked up. */
-    private int countToLookUp;
-
-    /** Pairs come last, and no fingerprint is of one. */
-    private int countBeforePairs;
-
     private boolean fingerprintsMarked;
-    private final long[] impSignatures = new long[Limits.IMPS];
-    private long signature;
 
-    void read(Opportunity opportunity) {
+    RequestKeys(Opportunity opportunity) {
+        this.opportunity = opportunity;
+    }
+
+    /** Takes only the sorts of {@link Anchors} that are in use, so that the others need not even be decoded. */
+    void read(int sorts) {
         BidRequest request = opportunity.request;
-        Context context = request.context;
-        Place place = context.place();
         fingerprintsMarked = false;
         keys.clear();
+        if (has(sorts, Audience.DEALS)) {
+            addDeals(request);
+        }
         boolean anyOpen = false;
-        signature = 0;
         for (int i = 0; i < request.imps.size(); i++) {
             Imp imp = request.imps.get(i);
-            opportunity.select(imp);
-            impSignatures[i] = Signature.of(opportunity);
-            signature |= impSignatures[i];
-            anyOpen |= opportunity.hasOpenAuction();
-            addDeals(imp.marketplace);
+            anyOpen |= !request.marketplace(imp).dealsOnly;
         }
-        addDeals(request.sharedMarketplace);
-        int dealCount = keys.size();
-        keys.addAll(context.properties);
-        keys.addAll(context.segments.ids);
-        keys.add(place.city);
-        keys.addAll(place.regions);
-        keys.addAll(context.pageCategories.codes);
-        keys.add(place.country);
-        keys.add(context.operatingSystem);
-        keys.add(opportunity.exchange);
-        keys.add(IndexedCampaign.EVERYTHING);
-        countBeforePairs = keys.size();
-        for (int p = 0; p < context.properties.size(); p++) {
-            for (int s = 0; s < context.segments.ids.size(); s++) {
-                keys.add(IndexedCampaign.pair(context.properties.get(p), context.segments.ids.get(s)));
-            }
+        if (anyOpen) {
+            addOthers(sorts, keys);
         }
-        countToLookUp = anyOpen ? keys.size() : dealCount;
-    }
-
-    /** The {@link Signature}s of all the imps together. */
-    long signature() {
-        return signature;
-    }
-
-    long signatureOf(int imp) {
-        return impSignatures[imp];
     }
 
     int count() {
-        return countToLookUp;
+        return keys.size();
     }
 
     long get(int index) {
-        return keys.get(index);
+        return keys.elements()[index];
     }
 
     /** Whether a campaign's {@link Fingerprints} let it match. */
     boolean pass(long word) {
-
         if (!fingerprintsMarked) {
-            fingerprints.mark(keys, countBeforePairs);
+            allKeys.clear();
+            addOthers(ALL_LISTS, allKeys);
+            fingerprints.mark(allKeys);
             fingerprintsMarked = true;
         }
         return fingerprints.anyMarked(word);
     }
 
+    private void addOthers(int sorts, LongArrayList to) {
+        Context context = opportunity.request.context;
+        KeySet properties = context.properties;
+        KeySet segments = context.segments.ids;
+        if (has(sorts, Audience.PROPERTIES)) {
+            add(properties, to);
+        }
+        if (has(sorts, Audience.SEGMENTS)) {
+            add(segments, to);
+        }
+        for (int p = 0; has(sorts, Anchors.PAIRS) && p < properties.size(); p++) {
+            for (int s = 0; s < segments.size(); s++) {
+                to.add(Anchors.pair(properties.get(p), segments.get(s)));
+            }
+        }
+        if (has(sorts, Audience.CITIES)) {
+            add(context.place().city, to);
+        }
+        if (has(sorts, Audience.REGIONS)) {
+            add(context.place().regions, to);
+        }
+        if (has(sorts, Audience.CATEGORIES)) {
+            add(context.pageCategories.codes, to);
+        }
+        if (has(sorts, Audience.COUNTRIES)) {
+            add(context.place().country, to);
+        }
+        if (has(sorts, Audience.OPERATING_SYSTEMS)) {
+            add(context.operatingSystem, to);
+        }
+        if (has(sorts, Audience.EXCHANGES)) {
+            add(opportunity.exchange, to);
+        }
+        if (has(sorts, Anchors.NO_LIST)) {
+            to.add(Anchors.EVERYTHING);
+        }
+    }
+
+    private void addDeals(BidRequest request) {
+        deals.clear();
+        for (int i = 0; i < request.imps.size(); i++) {
+            addDeals(request.imps.get(i).marketplace);
+        }
+        addDeals(request.sharedMarketplace);
+        add(deals, keys);
+    }
+
     private void addDeals(Marketplace marketplace) {
         for (int i = 0; i < marketplace.deals.size(); i++) {
-            keys.add(marketplace.deals.get(i).key);
+            deals.add(marketplace.deals.get(i).key);
+        }
+    }
+
+    private static boolean has(int sorts, int sort) {
+        return (sorts >>> sort & 1) != 0;
+    }
+
+    private static void add(KeySet set, LongArrayList to) {
+        for (int i = 0; i < set.size(); i++) {
+            to.add(set.get(i));
+        }
+    }
+
+    private static void add(long key, LongArrayList to) {
+        if (key != Kind.NO_KEY) {
+            to.add(key);
         }
     }
 }

@@ -9,7 +9,7 @@ import org.tamberlane.auction.rules.Opportunity;
  * spent on candidates as the {@link Exclusions} cost, those are taken out, once for the request. Reused by one thread.
  */
 final class Sieve {
-    /** What reading a campaign's rules costs, in units of putting one on a {@link Shortlist}. */
+    /** What reading a campaign's rules costs, in units of passing one over by its posting. */
     private static final int REJECTION_COST = 16;
 
     /** What sifting costs in those units: this, and one for every so many words of the bitmap. */
@@ -20,7 +20,7 @@ final class Sieve {
     private final Opportunity opportunity;
     private final Work work;
     private final LongArrayList keys = new LongArrayList();
-    private CampaignIndex<?> index = CampaignIndex.empty();
+    private CampaignIndex index = CampaignIndex.EMPTY;
     private long[] slots = {};
     private long[] sifted = {};
     private long costLeft;
@@ -30,10 +30,17 @@ final class Sieve {
         this.opportunity = opportunity;
     }
 
-    void start(CampaignIndex<?> index, long[] offeredSlots) {
-        this.index = index;
-        slots = offeredSlots;
+    @SuppressWarnings("ReferenceEquality")
+    void start(CampaignIndex latest, long[] offeredSlots) {
+        if (index != latest || slots != offeredSlots) { // Storing a reference costs a collector's barrier.
+            index = latest;
+            slots = offeredSlots;
+        }
         costLeft = SIFTING_COST + offeredSlots.length / WORDS_PER_UNIT;
+    }
+
+    CampaignIndex index() {
+        return index;
     }
 
     /** A bitmap. */
@@ -41,8 +48,12 @@ final class Sieve {
         return slots;
     }
 
-    void countListed(int campaigns) {
-        costLeft -= campaigns;
+    void countPassedOver() {
+        spend(1);
+    }
+
+    private void spend(int cost) {
+        costLeft -= cost;
         if (costLeft < 0) {
             costLeft = Long.MAX_VALUE;
             sift();
@@ -50,7 +61,7 @@ final class Sieve {
     }
 
     void countRejected() {
-        countListed(REJECTION_COST);
+        spend(REJECTION_COST);
     }
 
     private void sift() {
@@ -60,13 +71,11 @@ final class Sieve {
         System.arraycopy(slots, 0, sifted, 0, slots.length);
         slots = sifted;
         ExclusionKeys.ofRequest(opportunity.request, keys);
-        for (Layer<?, Exclusions> layer : index.exclusions.all) {
-            Slots.remove(sifted, layer.table.timetable.idleSlots(opportunity.wallMillis), layer.replacedSlots);
-            for (int i = 0; i < keys.size() && !work.isOutOfTime(); i++) {
-                long[] excluded = layer.table.slots(keys.getLong(i));
-                Slots.remove(sifted, excluded, layer.replacedSlots);
-                work.addScanned(4 + excluded.length / 2);
-            }
+        Slots.remove(sifted, index.exclusions.timetable.idleSlots(opportunity.wallMillis), index.unsifted);
+        for (int i = 0; i < keys.size() && !work.isOutOfTime(); i++) {
+            long[] excluded = index.exclusions.slots(keys.getLong(i));
+            Slots.remove(sifted, excluded, index.unsifted);
+            work.addScanned(4 + excluded.length / 2);
         }
     }
 }

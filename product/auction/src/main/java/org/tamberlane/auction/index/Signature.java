@@ -12,7 +12,7 @@ import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /**
- * A lossy summary of formats, countries, device types and the kind of sale in 64 bits. A campaign whose signature shares no bit with an
+ * A lossy summary of formats, countries, device types and the kind of sale in 56 bits. A campaign whose signature shares no bit with an
  * imp's in one of those four parts can't match it, which rules out most campaigns without a look at their rules.
  */
 final class Signature {
@@ -29,11 +29,13 @@ final class Signature {
     private static final int SIZE_BITS = 17;
     private static final int DEVICES_SHIFT = SIZES_SHIFT + SIZE_BITS;
     private static final int COUNTRIES_SHIFT = 32;
+    private static final int COUNTRY_BITS = 24;
+    private static final int TAG_SHIFT = COUNTRIES_SHIFT + COUNTRY_BITS;
 
     private static final long ANY_SIZE = ((1L << SIZE_BITS) - 1) << SIZES_SHIFT;
     private static final long FORMATS = VIDEO | AUDIO | NATIVE | ANY_SIZE;
     private static final long DEVICES = (long) Audience.ANY_DEVICE << DEVICES_SHIFT;
-    private static final long COUNTRIES = -1L << COUNTRIES_SHIFT;
+    private static final long COUNTRIES = ((1L << COUNTRY_BITS) - 1) << COUNTRIES_SHIFT;
 
     private Signature() {}
 
@@ -45,15 +47,25 @@ final class Signature {
                 && (shared & (OPEN_AUCTION | DEAL)) != 0;
     }
 
-    static long of(Offer offer, CampaignRules rules) {
+    /** A posting fills the word's other bits with some of its key, to tell it from the other keys of its bucket. */
+    static long tag(long key) {
+        return key >>> 24 << TAG_SHIFT;
+    }
+
+    static boolean hasTag(long signature, long key) {
+        return (signature ^ tag(key)) >>> TAG_SHIFT == 0;
+    }
+
+    /** For an offer whose row starts at word 0. */
+    static long of(Offer offer, long[] words) {
         long signature = (long) Audience.deviceBits(offer.targeting().deviceTypes()) << DEVICES_SHIFT;
         signature |= offer.targeting().deals().isEmpty() ? OPEN_AUCTION : DEAL;
-        int countries = rules.find(Audience.COUNTRIES);
+        int countries = CampaignRules.find(Audience.COUNTRIES, words, 0);
         if (countries < 0) {
             signature |= COUNTRIES;
         } else {
-            for (int at = countries + 1; at < Clauses.end(rules.words, countries); at++) {
-                signature |= countryBit(rules.words[at]);
+            for (int at = countries + 1; at < Clauses.end(words, countries); at++) {
+                signature |= countryBit(words[at]);
             }
         }
         for (Creative creative : offer.creatives()) {
@@ -100,6 +112,6 @@ final class Signature {
     }
 
     private static long countryBit(long country) {
-        return 1L << (COUNTRIES_SHIFT + (country & (Long.SIZE - COUNTRIES_SHIFT - 1)));
+        return 1L << (COUNTRIES_SHIFT + (((country & 0xffff) * COUNTRY_BITS) >>> 16));
     }
 }

@@ -1,13 +1,12 @@
 package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.zone.ZoneRules;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
-import java.util.List;
+import org.tamberlane.auction.rules.Audience;
+import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Schedule;
+import org.tamberlane.auction.rules.Zones;
 
-/** Says which of a {@link Run}'s campaigns are outside their flight or hours for all of a minute. Any thread may use it. */
+/** Says which of the campaigns are outside their flight or hours for all of a minute. Any thread may use it. */
 final class Timetable {
     private static final long MINUTE_MILLIS = 60_000;
     private static final int ROW_WORDS = 1 + Schedule.WORDS;
@@ -22,25 +21,19 @@ final class Timetable {
         }
     }
 
-    /** For each campaign that has a schedule, by slot: its zone's number and its slot in one word, and then the schedule. */
+    /** For each campaign that has a schedule, its slot and then the schedule. */
     private final long[] rows;
 
-    private final List<ZoneRules> zones = new ArrayList<>();
     private volatile Minute latest = new Minute(-1, new long[0]);
 
-    Timetable(Run<?> run) {
+    Timetable(SlotTable table) {
         var words = new LongArrayList();
-        var numbers = new IdentityHashMap<ZoneRules, Integer>();
-        for (int n = 0; n < run.size(); n++) {
-            IndexedCampaign<?> campaign = run.inSlotOrder(n);
-            int schedule = campaign.rules.scheduleStart();
-            if (schedule >= 0) {
-                long zone = numbers.computeIfAbsent(campaign.rules.zone, each -> {
-                    zones.add(each);
-                    return zones.size() - 1;
-                });
-                words.add(zone << Integer.SIZE | campaign.slot);
-                words.addElements(words.size(), campaign.rules.words, schedule, Schedule.WORDS);
+        for (int slot = 0; slot < table.rowLengths.length; slot++) {
+            int clause =
+                    table.has(slot) ? CampaignRules.find(Audience.SCHEDULE, table.page(slot), table.row(slot)) : -1;
+            if (clause >= 0) {
+                words.add(slot);
+                words.addElements(words.size(), table.page(slot), clause, Schedule.WORDS);
             }
         }
         rows = words.toLongArray();
@@ -58,13 +51,10 @@ final class Timetable {
     }
 
     private long[] findIdle(long startMillis) {
-        int[] hours = zones.stream()
-                .mapToInt(zone -> Schedule.hourOfWeek(zone, startMillis))
-                .toArray();
+        var zones = new Zones();
         var idle = new LongArrayList();
         for (int row = 0; row < rows.length; row += ROW_WORDS) {
-            if (!Schedule.meetsFlight(rows, row + 1, startMillis, startMillis + MINUTE_MILLIS)
-                    || !Schedule.hasHour(rows, row + 1, hours[(int) (rows[row] >>> Integer.SIZE)])) {
+            if (!Schedule.meetsMinute(rows, row + 1, startMillis, zones)) {
                 Slots.append(idle, (int) rows[row]);
             }
         }

@@ -2,129 +2,101 @@ package org.tamberlane.auction.response;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.rules.CampaignRules;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Declarations;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Protocols;
 
 /**
- * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. Immutable.
- *
- * <p>They lie in one array, which spares the collector and the cache. It starts with where each creative's pieces start,
- * and where the last one's end. A piece is a length and that many bytes. The first is the creative's id. The second holds
- * the fixed fields, each after a comma, and ends inside the string of {@code adm}. Each further one is what follows a
- * billing macro in the markup.
+ * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. They end its row: first
+ * where each creative's {@link Template}s start, and then those. One is the creative's id, and the next has the fixed fields
+ * and the markup, short of its closing quote. Any more are a {@link NativeMarkup}. An instance writes them, for one thread.
  */
 public final class AdTexts {
-    private static final String MACRO = Creative.BILLING_MACRO;
+    private final Clauses out;
+    private final Template template;
+    private final Crid crid = new Crid();
 
-    private static final ThreadLocal<JsonOutput> SCRATCH = ThreadLocal.withInitial(JsonOutput::new);
+    public AdTexts(Clauses out) {
+        this.out = out;
+        template = new Template(out);
+    }
 
-    private static final VarHandle INT_AT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final byte[] BLANK_INT = new byte[Integer.BYTES];
-
-    private final byte[] bytes;
-
-    /** By creative, if any is native. */
-    private final @Nullable NativeMarkup @Nullable [] nativeMarkups;
-
-    public AdTexts(String campaignId, List<Creative> creatives) {
-        JsonOutput out = SCRATCH.get();
-        out.clear();
-        for (int i = 0; i <= creatives.size(); i++) {
-            out.raw(BLANK_INT);
-        }
-        @Nullable NativeMarkup[] markups = null;
+    /** Ends the row that starts at word 0. */
+    public void write(Offer offer) {
+        int starts = out.size();
+        List<Creative> creatives = offer.creatives();
         for (int i = 0; i < creatives.size(); i++) {
-            INT_AT.set(out.bytes(), i * Integer.BYTES, out.length());
-            writePieces(campaignId, creatives.get(i), out);
-            if (creatives.get(i).format() instanceof Creative.Native parts) {
-                markups = markups != null ? markups : new NativeMarkup[creatives.size()];
-                markups[i] = new NativeMarkup(parts);
-            }
+            out.add(0);
         }
-        INT_AT.set(out.bytes(), creatives.size() * Integer.BYTES, out.length());
-        bytes = out.toByteArray();
-        nativeMarkups = markups;
-    }
-
-    /** Points {@code id} at the creative's id, and returns it. */
-    public Text creativeId(int creative, Text id) {
-        int piece = intAt(creative * Integer.BYTES);
-        return id.view(bytes, piece + Integer.BYTES, intAt(piece));
-    }
-
-    /** Appends the creative's fields and its markup, short of the closing quote. */
-    void write(int creative, JsonOutput winUrl, JsonOutput out) {
-        int fields = after(intAt(creative * Integer.BYTES));
-        int end = intAt((creative + 1) * Integer.BYTES);
-        for (int piece = fields; piece < end; piece = after(piece)) {
-            if (piece > fields) {
-                out.raw(winUrl.bytes(), 0, winUrl.length());
-            }
-            out.raw(bytes, piece + Integer.BYTES, intAt(piece));
+        for (int i = 0; i < creatives.size(); i++) {
+            int start = out.size();
+            write(offer.id(), creatives.get(i));
+            out.words()[starts + i] = (long) (out.size() - start) << Integer.SIZE | start;
         }
     }
 
-    @Nullable
-    NativeMarkup nativeMarkup(int creative) {
-        return nativeMarkups == null ? null : nativeMarkups[creative];
+    /** Roughly how many bytes the bid's creative takes. */
+    public static long size(Bid bid) {
+        return Long.BYTES * (entry(bid) >>> Integer.SIZE);
     }
 
-    private int intAt(int offset) {
-        return (int) INT_AT.get(bytes, offset);
+    public static void fillCreativeId(Bid bid, JsonOutput id) {
+        Template.fill(bid.page(), bid.row() + (int) entry(bid), 0, 0, id);
     }
 
-    private int after(int piece) {
-        return piece + Integer.BYTES + intAt(piece);
+    /** Appends the creative's fields to a response that stops inside a string. The billing URL is a range of it. */
+    static void fill(Bid bid, int urlFrom, int urlTo, JsonOutput response) {
+        long[] words = bid.page();
+        long entry = entry(bid);
+        int start = bid.row() + (int) entry;
+        int next = Template.fill(words, Clauses.end(words, start), urlFrom, urlTo, response);
+        if (next < start + (int) (entry >>> Integer.SIZE)) {
+            NativeMarkup.fill(words, bid.fit.ad, next, bid.imp().nativeSlot, urlFrom, urlTo, response);
+        }
     }
 
-    private static void writePieces(String campaignId, Creative creative, JsonOutput out) {
-        int piece = openPiece(out);
-        closePiece(piece, out.raw(creative.id().getBytes(UTF_8)));
-        piece = openPiece(out);
-        writeDeclarations(campaignId, creative, out);
+    /** The length of its templates above their start in the row. */
+    private static long entry(Bid bid) {
+        long[] words = bid.page();
+        return words[CampaignRules.texts(words, bid.row()) + bid.fit.creativeIndex];
+    }
+
+    private void write(String campaignId, Creative creative) {
+        template.open().raw(creative.id().getBytes(UTF_8));
+        template.close();
+        JsonOutput text = template.open();
+        writeDeclarations(campaignId, creative, text);
         String markup = switch (creative.format()) {
             case Creative.Banner banner -> {
-                out.raw(",\"mtype\":1");
+                text.raw(",\"mtype\":1");
                 yield banner.markup();
             }
-            case Creative.Video video -> writeMedia(2, video.media(), out);
-            case Creative.Audio audio -> writeMedia(3, audio.media(), out);
+            case Creative.Video video -> writeMedia(2, video.media(), text);
+            case Creative.Audio audio -> writeMedia(3, audio.media(), text);
             case Creative.Native _ -> {
-                out.raw(",\"mtype\":4");
+                text.raw(",\"mtype\":4");
                 yield "";
             }
         };
-        out.raw(",\"adm\":\"");
-        int from = 0;
-        for (int macro = markup.indexOf(MACRO); macro >= 0; macro = markup.indexOf(MACRO, from)) {
-            closePiece(piece, out.escaped(markup.substring(from, macro)));
-            piece = openPiece(out);
-            from = macro + MACRO.length();
+        text.raw(",\"adm\":\"");
+        template.markup(markup, false);
+        template.close();
+        if (creative.format() instanceof Creative.Native ad) {
+            NativeMarkup.write(ad, template);
         }
-        closePiece(piece, out.escaped(markup.substring(from)));
     }
 
-    private static int openPiece(JsonOutput out) {
-        return out.raw(BLANK_INT).length() - Integer.BYTES;
-    }
-
-    private static void closePiece(int piece, JsonOutput out) {
-        INT_AT.set(out.bytes(), piece, out.length() - piece - Integer.BYTES);
-    }
-
-    private static void writeDeclarations(String campaignId, Creative creative, JsonOutput out) {
-        out.raw(",\"cid\":").quoted(campaignId).raw(",\"crid\":").quoted(Crid.of(campaignId, creative));
+    private void writeDeclarations(String campaignId, Creative creative, JsonOutput out) {
+        out.raw("\",\"cid\":").quoted(campaignId).raw(",\"crid\":").quoted(crid.of(campaignId, creative));
         out.raw(",\"adomain\":[").quoted(ascii(creative.domain())).raw(']');
         List<String> categories = Entries.categoriesOf(creative);
         if (!categories.isEmpty()) {

@@ -10,30 +10,27 @@ import org.tamberlane.campaign.Creative;
 
 /**
  * The id under which exchanges review, cache and block an ad: the user's id, a dash, and a digest of the ad and its
- * campaign. What is digested must never change, or every ad would go back into review.
+ * campaign. What is digested must never change, or every ad would go back into review. For one thread.
  */
 final class Crid {
     private static final int DIGEST_BYTES = 8;
 
     private final MessageDigest digest = sha256();
 
-    private Crid() {}
-
-    static String of(String campaignId, Creative creative) {
-        var crid = new Crid();
-        crid.add(campaignId, creative.domain(), creative.categories(), creative.categoryTaxonomy());
-        crid.add(creative.attributes(), String.valueOf(creative.language()), String.valueOf(creative.appBundle()));
+    String of(String campaignId, Creative creative) {
+        add(campaignId, creative.domain(), creative.categories(), creative.categoryTaxonomy());
+        add(creative.attributes(), String.valueOf(creative.language()), String.valueOf(creative.appBundle()));
         switch (creative.format()) {
-            case Creative.Banner banner -> crid.add("banner", banner.markup(), banner.sizes(), banner.apis());
+            case Creative.Banner banner -> add("banner", banner.markup(), banner.sizes(), banner.apis());
             case Creative.Video video ->
-                crid.add("video", video.sizes(), video.skippable()).add(video.media());
-            case Creative.Audio audio -> crid.add("audio").add(audio.media());
+                add("video", video.sizes(), video.skippable()).add(video.media());
+            case Creative.Audio audio -> add("audio").add(audio.media());
             case Creative.Native ad -> {
-                crid.add("native", ad.link(), ad.impressionTrackers());
-                ad.assets().forEach(crid::add);
+                add("native", ad.link(), ad.impressionTrackers());
+                ad.assets().forEach(this::add);
             }
         }
-        return creative.id() + "-" + HexFormat.of().formatHex(crid.digest.digest(), 0, DIGEST_BYTES);
+        return creative.id() + "-" + HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES);
     }
 
     private static MessageDigest sha256() {

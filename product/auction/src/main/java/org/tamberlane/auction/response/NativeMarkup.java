@@ -1,79 +1,92 @@
 package org.tamberlane.auction.response;
 
+import java.util.List;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.NativeAssets;
 import org.tamberlane.campaign.Creative;
 
-/** Writes a native ad's markup, which depends on the request because assets go under the ids that it gave them. */
+/**
+ * A native ad's markup, which depends on the request because assets go under the ids that it gave them. It has a {@link
+ * Template} for its link with event trackers, one for its link with the older trackers, and one for each asset.
+ */
 final class NativeMarkup {
-    private final Creative.Native ad;
-    private final NativeAssets assets;
+    private static final String WRAPPED_START = json("{'native':{'ver':'1.0','assets':");
+    private static final String START = json("{'ver':'1.2','assets':");
+    private static final String ASSET_ID = json("{'id':");
 
-    NativeMarkup(Creative.Native ad) {
-        this.ad = ad;
-        assets = new NativeAssets(ad.assets());
+    private NativeMarkup() {}
+
+    static void write(Creative.Native ad, Template template) {
+        writeLink(ad, "eventtrackers", "{'event':1,'method':1,'url':'", "'}", template);
+        writeLink(ad, "imptrackers", "'", "'", template);
+        for (Creative.Asset asset : ad.assets()) {
+            JsonOutput text = template.open();
+            switch (asset) {
+                case Creative.Title title -> {
+                    text.raw(json(",'title':{'text':'"));
+                    template.escaped(title.text(), true);
+                    text.raw(json("'}}"));
+                }
+                case Creative.Data data -> {
+                    text.raw(json(",'data':{'type':" + data.dataType() + ",'value':'"));
+                    template.escaped(data.text(), true);
+                    text.raw(json("'}}"));
+                }
+                case Creative.Image image -> {
+                    text.raw(json(",'img':{'type':" + image.imageType() + ",'url':'"));
+                    template.markup(image.url(), true);
+                    text.raw(json("','w':" + image.size().width() + ",'h':"
+                            + image.size().height() + "}}"));
+                }
+            }
+            template.close();
+        }
     }
 
-    void write(NativeSlot slot, JsonOutput winUrl, JsonOutput out) {
-        out.raw(slot.wrapped ? "{\"native\":{\"ver\":\"1.0\"" : "{\"ver\":\"1.2\"")
-                .raw(",\"assets\":");
+    /** {@code ad} is where its rules start, and {@code first} its templates. The billing URL is a range of the response. */
+    static void fill(long[] words, int ad, int first, NativeSlot slot, int urlFrom, int urlTo, JsonOutput out) {
+        int olderLink = Clauses.end(words, first);
+        out.raw(slot.wrapped ? WRAPPED_START : START);
         char separator = '[';
         for (int i = 0; i < slot.assets.size(); i++) {
             WantedAsset wanted = slot.assets.get(i);
-            Creative.Asset asset = assets.find(wanted);
-            if (asset != null) {
-                out.raw(separator).raw("{\"id\":").number(wanted.id);
-                write(asset, winUrl, out);
-                out.raw("}}");
+            int asset = NativeAssets.find(words, ad, wanted);
+            if (asset != NativeAssets.NONE) {
+                int template = olderLink;
+                for (int skipped = 0; skipped <= asset; skipped++) {
+                    template = Clauses.end(words, template);
+                }
+                Template.fill(
+                        words,
+                        template,
+                        urlFrom,
+                        urlTo,
+                        out.raw(separator).raw(ASSET_ID).number(wanted.id));
                 separator = ',';
             }
         }
-        writeUrl(ad.link(), winUrl, out.raw("],\"link\":{\"url\":")).raw('}');
-        if (!ad.impressionTrackers().isEmpty()) {
-            writeTrackers(slot, winUrl, out);
-        }
+        Template.fill(words, slot.takesEventPixels ? first : olderLink, urlFrom, urlTo, out);
         out.raw(slot.wrapped ? "}}" : "}");
     }
 
-    private void writeTrackers(NativeSlot slot, JsonOutput winUrl, JsonOutput out) {
-        if (slot.takesEventPixels) {
-            out.raw(",\"eventtrackers\":")
-                    .array(
-                            ad.impressionTrackers(),
-                            url -> writeUrl(url, winUrl, out.raw("{\"event\":1,\"method\":1,\"url\":"))
-                                    .raw('}'));
-        } else {
-            out.raw(",\"imptrackers\":").array(ad.impressionTrackers(), url -> writeUrl(url, winUrl, out));
+    private static void writeLink(Creative.Native ad, String list, String before, String after, Template template) {
+        JsonOutput text = template.open().raw(json("],'link':{'url':'"));
+        template.markup(ad.link(), true);
+        text.raw(json("'}"));
+        List<String> trackers = ad.impressionTrackers();
+        for (int i = 0; i < trackers.size(); i++) {
+            text.raw(json((i == 0 ? ",'" + list + "':[" : ",") + before));
+            template.markup(trackers.get(i), true);
+            text.raw(json(after + (i == trackers.size() - 1 ? "]" : "")));
         }
+        template.close();
     }
 
-    /** With the billing URL, which is already escaped, in place of its macro. */
-    private static JsonOutput writeUrl(String url, JsonOutput winUrl, JsonOutput out) {
-        out.raw('"');
-        int from = 0;
-        for (int macro;
-                (macro = url.indexOf(Creative.BILLING_MACRO, from)) >= 0;
-                from = macro + Creative.BILLING_MACRO.length()) {
-            out.escaped(url.substring(from, macro)).raw(winUrl.bytes(), 0, winUrl.length());
-        }
-        return out.escaped(url.substring(from)).raw('"');
-    }
-
-    private static void write(Creative.Asset asset, JsonOutput winUrl, JsonOutput out) {
-        switch (asset) {
-            case Creative.Title title -> out.raw(",\"title\":{\"text\":").quoted(title.text());
-            case Creative.Data data -> {
-                out.raw(",\"data\":{\"type\":").number(data.dataType());
-                out.raw(",\"value\":").quoted(data.text());
-            }
-            case Creative.Image image -> {
-                out.raw(",\"img\":{\"type\":").number(image.imageType());
-                writeUrl(image.url(), winUrl, out.raw(",\"url\":"));
-                out.raw(",\"w\":").number(image.size().width());
-                out.raw(",\"h\":").number(image.size().height());
-            }
-        }
+    /** JSON inside a string, from text that has an apostrophe for each quote. */
+    private static String json(String text) {
+        return text.replace("'", "\\\"");
     }
 }

@@ -1,7 +1,6 @@
 package org.tamberlane.auction.rules;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.CategoryList;
@@ -70,7 +69,7 @@ final class Ad {
             case Creative.Banner banner -> BannerAd.write(banner, out);
             case Creative.Video video -> MediaAd.write(video.media(), video, out);
             case Creative.Audio audio -> MediaAd.write(audio.media(), null, out);
-            case Creative.Native _ -> {}
+            case Creative.Native parts -> NativeAssets.write(parts, out);
         }
         out.close(ofFormat);
         writeShared(creative, out);
@@ -78,7 +77,7 @@ final class Ad {
     }
 
     /** Whether the imp takes the creative, price aside. Sets the fit's size. */
-    static boolean fits(long[] words, int ad, @Nullable NativeAssets assets, Opportunity opportunity, Fit fit) {
+    static boolean fits(long[] words, int ad, Opportunity opportunity, Fit fit) {
         Imp imp = opportunity.imp;
         int format = Clauses.code(words[ad]);
         Slot slot = slot(format, imp);
@@ -93,7 +92,7 @@ final class Ad {
             case BANNER -> BannerAd.fits(words, from, to, imp.banner, fit);
             case VIDEO -> MediaAd.fits(words, from, to, imp.video, fit);
             case AUDIO -> MediaAd.fits(words, from, to, imp.audio, fit);
-            default -> Objects.requireNonNull(assets).fill(imp.nativeSlot);
+            default -> NativeAssets.fill(words, ad, imp.nativeSlot);
         };
         return fitsFormat && meetsShared(words, to, Clauses.end(words, ad), slot, opportunity);
     }

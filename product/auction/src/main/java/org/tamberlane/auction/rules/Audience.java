@@ -1,6 +1,5 @@
 package org.tamberlane.auction.rules;
 
-import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.auction.key.Countries;
@@ -31,7 +30,7 @@ public final class Audience {
     public static final int EXCHANGES = 8;
 
     private static final int DEVICES = 9;
-    static final int SCHEDULE = 10;
+    public static final int SCHEDULE = 10;
     static final int BLOCKED_COUNTRIES = 12;
     static final int BLOCKED_CATEGORIES = 13;
     static final int BLOCKED_SEGMENTS = 14;
@@ -97,10 +96,10 @@ public final class Audience {
         return false;
     }
 
-    /** Whether the clauses before {@code end} all hold. */
-    static boolean includes(long[] words, int end, ZoneRules zone, Opportunity opportunity) {
+    /** Whether the clauses in a range all hold. */
+    static boolean includes(long[] words, int start, int end, Opportunity opportunity) {
         Context context = opportunity.request.context;
-        for (int clause = 0, to; clause < end; clause = to) {
+        for (int clause = start, to; clause < end; clause = to) {
             int from = clause + 1;
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
@@ -115,7 +114,7 @@ public final class Audience {
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange);
                 case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
-                case SCHEDULE -> Schedule.allows(words, from, zone, opportunity);
+                case SCHEDULE -> Schedule.allows(words, clause, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
                 case NO_CATEGORY -> !context.pageCategories.anyStated();

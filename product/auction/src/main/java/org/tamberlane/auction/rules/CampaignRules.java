@@ -1,103 +1,101 @@
 package org.tamberlane.auction.rules;
 
-import java.time.zone.ZoneRules;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
-/** Everything that decides whether one campaign may bid on an imp at a given price, money aside. Immutable. */
+/**
+ * Everything that decides whether one campaign may bid on an imp at a given price, money aside. It starts the campaign's
+ * <em>row</em>, which is a range of a {@code long[]}:
+ *
+ * <pre>
+ * revision | where the ads start and end | the {@link Audience}'s {@link Clauses} | an {@link Ad} for each creative | their texts
+ * </pre>
+ */
 public final class CampaignRules {
-    /** The {@link Clauses} of its {@link Audience}, and then an {@link Ad} for each creative. Not to be changed. */
-    public final long[] words;
+    private static final int HEADER_WORDS = 2;
 
-    /** That of its hours. */
-    public final ZoneRules zone;
+    private CampaignRules() {}
 
-    final int firstAd;
-
-    /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
-    private final boolean namesDeals;
-
-    /** By creative, if any is native. */
-    private final @Nullable NativeAssets @Nullable [] nativeAssets;
-
-    public CampaignRules(Offer offer, Clauses scratch) {
-        List<Creative> creatives = offer.creatives();
-        scratch.clear();
-        Audience.write(offer, scratch);
-        firstAd = scratch.size();
-        for (int i = 0; i < creatives.size(); i++) {
-            Ad.write(creatives.get(i), scratch);
+    /** Starts a row at word 0, and writes all but its texts. */
+    public static void write(Offer offer, long revision, Clauses out) {
+        out.clear();
+        out.add(revision);
+        out.add(0);
+        Audience.write(offer, out);
+        int firstAd = out.size();
+        for (Creative creative : offer.creatives()) {
+            Ad.write(creative, out);
         }
-        words = scratch.toArray();
-
-        namesDeals = !offer.targeting().deals().isEmpty();
-        zone = offer.targeting().hoursOfWeek().isEmpty() ? Schedule.ANY_ZONE : offer.zoneRules();
-        nativeAssets = nativeAssets(creatives);
+        out.words()[1] = Clauses.pack(firstAd, out.size());
     }
 
-    /** Where one of the {@link Audience}'s lists starts in the words, or -1 if the campaign has none such. */
-    public int find(int list) {
-        return Clauses.find(list, words, 0, firstAd);
+    public static long revision(long[] words, int row) {
+        return words[row];
     }
 
-    /** Where its {@link Schedule} starts in the words, or -1 if it may always bid. */
-    public int scheduleStart() {
-        int clause = find(Audience.SCHEDULE);
-        return clause < 0 ? -1 : clause + 1;
+    public static int audience(int row) {
+        return row + HEADER_WORDS;
+    }
+
+    public static int firstAd(long[] words, int row) {
+        return row + Clauses.high(words[row + 1]);
+    }
+
+    /** Where the ads end. */
+    public static int texts(long[] words, int row) {
+        return row + Clauses.low(words[row + 1]);
+    }
+
+    /** Where one of the {@link Audience}'s clauses starts, or -1 if the campaign has none such. */
+    public static int find(int code, long[] words, int row) {
+        return Clauses.find(code, words, audience(row), firstAd(words, row));
     }
 
     /** Roughly the most that {@link #match} can cost, in tens of nanoseconds. */
-    public long cost(Opportunity opportunity) {
-        return 4
-                + (Math.min(firstAd, opportunity.request.context.segments.ids.size())
-                                + (1L + opportunity.listed) * (words.length - firstAd))
-                        / 64;
+    public static long cost(long[] words, int row, Opportunity opportunity) {
+        int firstAd = firstAd(words, row);
+        long ofAudience = Math.min(firstAd - row, opportunity.request.context.segments.ids.size());
+        return 4 + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
     }
 
     /** Whether the campaign may bid, and if so how. Each creative that fits has the same chance. */
-    public boolean match(Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
-        if (!Audience.includes(words, firstAd, zone, opportunity)) {
+    public static boolean match(
+            long[] words, int row, Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
+        int firstAd = firstAd(words, row);
+        if (!Audience.includes(words, audience(row), firstAd, opportunity)) {
             return false;
         }
         int fitting = 0;
-        int chosenAd = 0;
-        int chosenIndex = 0;
         int index = 0;
-        for (int ad = firstAd; ad < words.length; ad = Clauses.end(words, ad), index++) {
-            if (fits(ad, index, opportunity, cpmNanoUsd, fit) && (++fitting == 1 || random.nextInt(fitting) == 0)) {
-                chosenAd = ad;
-                chosenIndex = index;
+        Fit trial = opportunity.trial;
+        for (int ad = firstAd, end = texts(words, row); ad < end; ad = Clauses.end(words, ad), index++) {
+            trial.cpmNanoUsd = cpmNanoUsd;
+            if (Ad.fits(words, ad, opportunity, trial)
+                    && meetsTerms(words, row, ad, opportunity, trial)
+                    && (++fitting == 1 || random.nextInt(fitting) == 0)) {
+                fit.setCreative(index, ad, trial);
             }
         }
-        fit.creativeIndex = chosenIndex;
-        // The fit describes the creative tried last.
-        return fitting > 0 && (chosenIndex == index - 1 || fits(chosenAd, chosenIndex, opportunity, cpmNanoUsd, fit));
+        return fitting > 0;
     }
 
-    private boolean fits(int ad, int index, Opportunity opportunity, long cpmNanoUsd, Fit fit) {
-        fit.cpmNanoUsd = cpmNanoUsd;
-        return Ad.fits(words, ad, nativeAssets == null ? null : nativeAssets[index], opportunity, fit)
-                && meetsTerms(ad, opportunity, fit);
-    }
-
-    private boolean meetsTerms(int ad, Opportunity opportunity, Fit fit) {
-        fit.deal = null;
+    /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
+    private static boolean meetsTerms(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
+        fit.deal = Fit.NO_DEAL;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
-        if (!namesDeals) {
+        int deals = audience(row); // They come first.
+        if (deals == firstAd(words, row) || Clauses.code(words[deals]) != Audience.DEALS) {
             return opportunity.hasOpenAuction() && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
         }
-        int deals = find(Audience.DEALS);
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
             Deal deal = opportunity.marketplace.deals.get(i);
             if (Arrays.binarySearch(words, deals + 1, Clauses.end(words, deals), deal.key) >= 0
-                    && meetsDeal(deal, ad, opportunity, fit)) {
-                fit.deal = deal;
+                    && meetsDeal(deal, words, ad, opportunity, fit)) {
+                fit.deal = i;
                 return true;
             }
         }
@@ -105,7 +103,7 @@ public final class CampaignRules {
     }
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */
-    private boolean meetsDeal(Deal deal, int ad, Opportunity opportunity, Fit fit) {
+    private static boolean meetsDeal(Deal deal, long[] words, int ad, Opportunity opportunity, Fit fit) {
         if (!deal.isOpenTo(opportunity.seat) || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
             return false;
         }
@@ -126,16 +124,5 @@ public final class CampaignRules {
     private static boolean meets(long floorCpmNanoUsd, Fit fit) {
         fit.floorCpmNanoUsd = floorCpmNanoUsd;
         return fit.cpmNanoUsd >= floorCpmNanoUsd;
-    }
-
-    private static @Nullable NativeAssets @Nullable [] nativeAssets(List<Creative> creatives) {
-        @Nullable NativeAssets[] assets = null;
-        for (int i = 0; i < creatives.size(); i++) {
-            if (creatives.get(i).format() instanceof Creative.Native parts) {
-                assets = assets != null ? assets : new NativeAssets[creatives.size()];
-                assets[i] = new NativeAssets(parts.assets());
-            }
-        }
-        return assets;
     }
 }

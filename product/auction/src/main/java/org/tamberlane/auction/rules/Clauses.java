@@ -1,7 +1,6 @@
 package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.tamberlane.auction.json.Text;
@@ -11,7 +10,7 @@ import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.Reading;
 
 /**
- * The layout of a campaign's rules, which lie in one {@code long[]} so that a match reads a few adjacent cache lines.
+ * The layout of a campaign's rules and texts, which lie in one row so that a match reads a few adjacent cache lines.
  * They are a run of <em>clauses</em>, and a rule that restricts nothing has none. A clause is a header and then its body:
  * sorted keys, numbers, or more clauses. The header holds a code, the body's length and one number, the operand.
  *
@@ -28,11 +27,11 @@ public final class Clauses {
     private final KeySet keys = new KeySet();
     private final Text text = new Text();
 
-    static int code(long header) {
+    public static int code(long header) {
         return (int) header & ((1 << CODE_BITS) - 1);
     }
 
-    static int operand(long header) {
+    public static int operand(long header) {
         return high(header);
     }
 
@@ -64,16 +63,16 @@ public final class Clauses {
     }
 
     /** Starts a clause, and returns what {@link #close} needs. Until then its body is empty. */
-    int open(int code, int operand) {
+    public int open(int code, int operand) {
         words.add(pack(operand, code));
         return words.size() - 1;
     }
 
-    void add(long word) {
+    public void add(long word) {
         words.add(word);
     }
 
-    void close(int clause) {
+    public void close(int clause) {
         int length = words.size() - clause - 1;
         if (length > MAX_BODY_WORDS) {
             throw new IllegalArgumentException("no valid campaign has a list of " + length);
@@ -129,7 +128,7 @@ public final class Clauses {
         close(clause);
     }
 
-    int size() {
+    public int size() {
         return words.size();
     }
 
@@ -137,7 +136,8 @@ public final class Clauses {
         words.clear();
     }
 
-    long[] toArray() {
-        return Arrays.copyOf(words.elements(), words.size());
+    /** The buffer itself, which is valid until the next write. */
+    public long[] words() {
+        return words.elements();
     }
 }

@@ -57,17 +57,17 @@ public final class ExclusionKeys {
     }
 
     /** Replaces the keys with the campaign's: those of its targeting, and those that all its creatives have. */
-    public static void ofCampaign(CampaignRules rules, LongArrayList keys) {
-        long[] words = rules.words;
+    public static void ofCampaign(long[] words, int row, LongArrayList keys) {
+        int firstAd = CampaignRules.firstAd(words, row);
         keys.clear();
-        for (int ad = rules.firstAd; ad < words.length; ad = Clauses.end(words, ad)) {
+        for (int ad = firstAd; ad < CampaignRules.texts(words, row); ad = Clauses.end(words, ad)) {
             int shared = keys.size();
             addOfAd(words, ad, keys);
-            if (ad > rules.firstAd) {
+            if (ad > firstAd) {
                 keepRepeated(keys, shared);
             }
         }
-        for (int clause = 0; clause < rules.firstAd; clause = Clauses.end(words, clause)) {
+        for (int clause = CampaignRules.audience(row); clause < firstAd; clause = Clauses.end(words, clause)) {
             switch (Clauses.code(words[clause])) {
                 case Audience.BLOCKED_PROPERTIES ->
                     addBody(words, clause, 0, keys).add(HIDDEN_SITE);

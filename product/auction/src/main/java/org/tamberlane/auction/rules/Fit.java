@@ -1,20 +1,27 @@
 package org.tamberlane.auction.rules;
 
-import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.request.Deal;
-
-/** How a campaign would fill an imp. Reused by one thread, and meaningful only after a successful match. */
+/** Which campaign would fill an imp, and how. Reused by one thread, and meaningful only after a successful match. */
 public final class Fit {
+    public static final int NO_DEAL = -1;
+
+    public int slot;
+
+    /** Of its row in the index. */
+    public int address;
+
     /** Its place among the campaign's creatives. */
     public int creativeIndex;
+
+    /** Where the creative's rules start in the row's page. */
+    public int ad;
 
     /** 0 for formats that state no size. */
     public int width;
 
     public int height;
 
-    /** Null in the open auction. */
-    public @Nullable Deal deal;
+    /** Its place among the imp's deals. */
+    public int deal;
 
     public long cpmNanoUsd;
 
@@ -23,4 +30,15 @@ public final class Fit {
 
     /** 0 for banners and native ads. */
     public int durationSeconds;
+
+    void setCreative(int index, int adStart, Fit terms) {
+        creativeIndex = index;
+        ad = adStart;
+        width = terms.width;
+        height = terms.height;
+        deal = terms.deal;
+        cpmNanoUsd = terms.cpmNanoUsd;
+        floorCpmNanoUsd = terms.floorCpmNanoUsd;
+        durationSeconds = terms.durationSeconds;
+    }
 }

@@ -1,33 +1,42 @@
 package org.tamberlane.auction.rules;
 
 import java.net.URLConnection;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
+import org.tamberlane.auction.request.WantedAsset.Sort;
 import org.tamberlane.campaign.Creative;
 
-/** The parts of a native ad, and which of them answers each part of a request. Text is never cut to fit. */
+/**
+ * The parts of a native ad, and which of them answers each part of a request. Text is never cut to fit. A part has three words:
+ * its sort and type, its size or its number of characters, and for an image the key of the content type that its file name implies.
+ */
 public final class NativeAssets {
-    private final Creative.Asset[] assets;
+    public static final int NONE = -1;
+    private static final int WORDS = 3;
 
-    /** For each image, the key of the content type that its file name implies, if any. */
-    private final long[] mimes;
+    private NativeAssets() {}
 
-    public NativeAssets(List<Creative.Asset> assets) {
-        this.assets = assets.toArray(Creative.Asset[]::new);
-        mimes = assets.stream()
-                .mapToLong(asset -> asset instanceof Creative.Image image ? mimeOf(image.url()) : Kind.NO_KEY)
-                .toArray();
+    static void write(Creative.Native ad, Clauses out) {
+        for (Creative.Asset asset : ad.assets()) {
+            switch (asset) {
+                case Creative.Title title -> writeText(Sort.TITLE, 0, title.text(), out);
+                case Creative.Data data -> writeText(Sort.DATA, data.dataType(), data.text(), out);
+                case Creative.Image image -> {
+                    out.add(Clauses.pack(Sort.IMAGE.ordinal(), image.imageType()));
+                    out.add(Clauses.pack(image.size().width(), image.size().height()));
+                    out.add(mimeOf(image.url()));
+                }
+            }
+        }
     }
 
     /** Whether they supply every required asset, and at least one. */
-    boolean fill(NativeSlot slot) {
+    static boolean fill(long[] words, int ad, NativeSlot slot) {
         boolean suppliesAny = false;
         for (int i = 0; i < slot.assets.size(); i++) {
             WantedAsset wanted = slot.assets.get(i);
-            boolean supplied = find(wanted) != null;
+            boolean supplied = find(words, ad, wanted) != NONE;
             if (wanted.required && !supplied) {
                 return false;
             }
@@ -36,33 +45,32 @@ public final class NativeAssets {
         return suppliesAny;
     }
 
-    /** The first asset that will do. */
-    public Creative.@Nullable Asset find(WantedAsset wanted) {
-        for (int i = 0; i < assets.length; i++) {
-            boolean answers = switch (assets[i]) {
-                case Creative.Title title -> wanted.sort == WantedAsset.Sort.TITLE && fits(title.text(), wanted);
-                case Creative.Data data ->
-                    wanted.sort == WantedAsset.Sort.DATA && data.dataType() == wanted.type && fits(data.text(), wanted);
-                case Creative.Image image ->
-                    wanted.sort == WantedAsset.Sort.IMAGE
-                            && fits(image, wanted)
-                            && (mimes[i] == Kind.NO_KEY || wanted.mimes.allows(mimes[i]));
-            };
-            if (answers) {
-                return assets[i];
+    /** The place among the {@link Ad}'s assets of the first that will do, or {@link #NONE}. */
+    public static int find(long[] words, int ad, WantedAsset wanted) {
+        int end = Clauses.end(words, ad + 1);
+        for (int at = ad + 2, asset = 0; at < end; at += WORDS, asset++) {
+            if (Clauses.high(words[at]) == wanted.sort.ordinal() && answers(words, at, wanted)) {
+                return asset;
             }
         }
-        return null;
+        return NONE;
     }
 
-    private static boolean fits(String text, WantedAsset wanted) {
-        return text.codePointCount(0, text.length()) <= wanted.maxCharacters;
+    private static boolean answers(long[] words, int at, WantedAsset wanted) {
+        int type = Clauses.low(words[at]);
+        if (wanted.sort != Sort.IMAGE) {
+            return (wanted.sort == Sort.TITLE || type == wanted.type) && words[at + 1] <= wanted.maxCharacters;
+        }
+        return (wanted.type == 0 || wanted.type == type)
+                && fits(Clauses.high(words[at + 1]), wanted.width, wanted.minWidth)
+                && fits(Clauses.low(words[at + 1]), wanted.height, wanted.minHeight)
+                && (words[at + 2] == Kind.NO_KEY || wanted.mimes.allows(words[at + 2]));
     }
 
-    private static boolean fits(Creative.Image image, WantedAsset wanted) {
-        return (wanted.type == 0 || wanted.type == image.imageType())
-                && fits(image.size().width(), wanted.width, wanted.minWidth)
-                && fits(image.size().height(), wanted.height, wanted.minHeight);
+    private static void writeText(Sort sort, int type, String text, Clauses out) {
+        out.add(Clauses.pack(sort.ordinal(), type));
+        out.add(text.codePointCount(0, text.length()));
+        out.add(Kind.NO_KEY);
     }
 
     /** A size is exact unless the request gives a minimum. */

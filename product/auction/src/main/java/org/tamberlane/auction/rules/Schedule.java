@@ -1,22 +1,20 @@
 package org.tamberlane.auction.rules;
 
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.zone.ZoneRules;
 import java.util.List;
 import org.tamberlane.campaign.Offer;
 
-/** When a campaign may bid, as the body of one of the {@link Clauses}: its start, its end and a bitmap of the week's hours. */
+/** When a campaign may bid, as one of the {@link Clauses}: its zone, its start, its end and a bitmap of the week's hours. */
 public final class Schedule {
-    public static final int WORDS = 5;
+    /** With the header. */
+    public static final int WORDS = 6;
+
+    private static final int START = 1;
+    private static final int END = 2;
+    private static final int HOURS = 3;
 
     /** Stands in for the zone of a campaign that names no hours. */
-    static final ZoneRules ANY_ZONE = ZoneOffset.UTC.getRules();
-
-    private static final int FIRST_HOURS_WORD = 2;
-    private static final int HOURS_PER_WEEK = 168;
-    private static final long SECONDS_PER_HOUR = 3600;
-    private static final int EPOCH_HOUR_OF_WEEK = 72; // 1970 began on a Thursday
+    private static final int ALL_HOURS = -1;
 
     private Schedule() {}
 
@@ -28,11 +26,11 @@ public final class Schedule {
         if (start == null && end == null && hours.isEmpty()) {
             return;
         }
-        int clause = out.open(code, 0);
+        int clause = out.open(code, hours.isEmpty() ? ALL_HOURS : Zones.number(offer.zoneRules()));
         out.add(start == null ? Long.MIN_VALUE : start.toEpochMilli());
         out.add(end == null ? Long.MAX_VALUE : end.toEpochMilli());
-        for (int word = 0; word < WORDS - FIRST_HOURS_WORD; word++) {
-            long bits = hours.isEmpty() ? -1 : 0;
+        for (int word = 0; word < WORDS - HOURS; word++) {
+            long bits = 0;
             for (int hour : hours) {
                 bits |= hour / Long.SIZE == word ? 1L << hour : 0;
             }
@@ -42,29 +40,28 @@ public final class Schedule {
     }
 
     /** Whether it holds both now and at the latest time at which the ad may be shown. */
-    static boolean allows(long[] words, int from, ZoneRules zone, Opportunity opportunity) {
-        long latestMillis = opportunity.latestShowingMillis;
-        return opportunity.wallMillis >= words[from]
-                && latestMillis < words[from + 1]
-                && (words[from + WORDS - 1] == -1 // which has bits past the week's end only if every hour is allowed
-                        || (hasHour(words, from, opportunity.hourOfWeek(zone))
-                                && (latestMillis == opportunity.wallMillis
-                                        || hasHour(words, from, hourOfWeek(zone, latestMillis)))));
+    static boolean allows(long[] words, int clause, Opportunity opportunity) {
+        long nowMillis = opportunity.wallMillis;
+        long latestMillis = opportunity.imp.latestShowingMillis(nowMillis);
+        return nowMillis >= words[clause + START]
+                && latestMillis < words[clause + END]
+                && hasHour(words, clause, nowMillis, opportunity.zones)
+                && hasHour(words, clause, latestMillis, opportunity.zones);
     }
 
-    /** Whether any of a span of time lies in the flight. */
-    public static boolean meetsFlight(long[] words, int from, long startMillis, long endMillis) {
-        return endMillis > words[from] && startMillis < words[from + 1];
+    /** Whether it holds for any of the minute that starts then. */
+    public static boolean meetsMinute(long[] words, int clause, long startMillis, Zones zones) {
+        return startMillis + 60_000 > words[clause + START]
+                && startMillis < words[clause + END]
+                && hasHour(words, clause, startMillis, zones);
     }
 
-    public static boolean hasHour(long[] words, int from, int hour) {
-        return (words[from + FIRST_HOURS_WORD + hour / Long.SIZE] >>> hour & 1) != 0;
-    }
-
-    /** From 0, for the first hour of Monday. */
-    public static int hourOfWeek(ZoneRules zone, long epochMillis) {
-        Instant time = Instant.ofEpochMilli(epochMillis);
-        long localSeconds = time.getEpochSecond() + zone.getOffset(time).getTotalSeconds();
-        return Math.floorMod(Math.floorDiv(localSeconds, SECONDS_PER_HOUR) + EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK);
+    private static boolean hasHour(long[] words, int clause, long epochMillis, Zones zones) {
+        int zone = Clauses.operand(words[clause]);
+        if (zone == ALL_HOURS) {
+            return true;
+        }
+        int hour = zones.hourOfWeek(zone, epochMillis);
+        return (words[clause + HOURS + hour / Long.SIZE] >>> hour & 1) != 0;
     }
 }

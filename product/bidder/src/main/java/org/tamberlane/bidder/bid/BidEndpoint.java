@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
+import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.notice.NoticeUrls;
@@ -29,7 +30,8 @@ public final class BidEndpoint {
 
     private final BidderParts parts;
     private final Reservations reservations;
-    private final Auctioneer<Listed> auctioneer;
+    private final Auctioneer auctioneer;
+    private final JsonOutput json = new JsonOutput();
     private final List<Unsettled> unsettled = new ArrayList<>();
     private int tags;
     private int settled;
@@ -38,7 +40,7 @@ public final class BidEndpoint {
     public BidEndpoint(BidderParts parts, int thread) {
         this.parts = parts;
         reservations = new Reservations(parts, thread);
-        auctioneer = new Auctioneer<>(reservations, ThreadLocalRandom.current().nextLong());
+        auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
     }
 
     /** Returns whether the auction made a bid. */
@@ -99,11 +101,9 @@ public final class BidEndpoint {
                 responder.send(Answer.NO_CONTENT);
                 return false;
             }
-            responder.sendBefore(
-                    reservations.sendByNanos(),
-                    auctioneer.response().bytes(),
-                    auctioneer.response().length(),
-                    tagResponse(bids, meters));
+            json.clear();
+            auctioneer.writeResponse(exchange.auction(), json);
+            responder.sendBefore(reservations.sendByNanos(), json.bytes(), json.length(), tagResponse(bids, meters));
             return true;
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.

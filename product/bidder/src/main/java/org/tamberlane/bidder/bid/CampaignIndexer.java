@@ -1,21 +1,20 @@
 package org.tamberlane.bidder.bid;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -31,6 +30,9 @@ public final class CampaignIndexer {
     /** Edits this far apart are not of one bulk edit. */
     private static final long QUIET_MILLIS = 1_000;
 
+    /** Edits that never end are tidied this often. */
+    private static final long MOST_UNTIDY_NANOS = 10_000_000_000L;
+
     /** So long a run of definitions keeps new prices, and smaller definitions, waiting. */
     private static final long RUN_NANOS = 20_000_000;
 
@@ -44,7 +46,7 @@ public final class CampaignIndexer {
     private final int shards;
     private final Executor indexer;
     private final Executor afterQuiet;
-    private final Object building = new Object();
+    private final IndexWriter writer = new IndexWriter();
     private final AtomicLong finishedRuns = new AtomicLong();
     private final FundedSlots funded = new FundedSlots();
     private final Prices prices = new Prices();
@@ -53,7 +55,8 @@ public final class CampaignIndexer {
     private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
     private volatile boolean indexing;
     private volatile boolean paced;
-    private volatile CampaignIndex<Listed> index = CampaignIndex.empty();
+    private volatile long tidiedNanos = System.nanoTime();
+    private volatile CampaignIndex index = CampaignIndex.EMPTY;
 
     /** Indexes are built on {@code indexer}, so that a bulk edit holds up neither requests nor renewals. */
     public CampaignIndexer(int shards, Executor indexer) {
@@ -88,7 +91,7 @@ public final class CampaignIndexer {
         };
     }
 
-    public CampaignIndex<Listed> index() {
+    public CampaignIndex index() {
         return index;
     }
 
@@ -99,8 +102,9 @@ public final class CampaignIndexer {
 
     /** Makes look-ups quicker. It also happens by itself once edits have ended. */
     public void tidy() {
-        synchronized (building) {
-            index = index.tidied();
+        synchronized (writer) {
+            index = writer.tidy();
+            tidiedNanos = System.nanoTime();
         }
     }
 
@@ -156,7 +160,7 @@ public final class CampaignIndexer {
     }
 
     private void tidyIfLatest(long run) {
-        if (!indexing && finishedRuns.get() == run) {
+        if (!indexing && (finishedRuns.get() == run || System.nanoTime() - tidiedNanos > MOST_UNTIDY_NANOS)) {
             tidy();
         }
     }
@@ -171,29 +175,31 @@ public final class CampaignIndexer {
     private void reprice() {
         Prices.Batch batch = prices.takeChanged();
         if (batch.slots().length > 0) {
-            synchronized (building) {
-                index = index.repriced(batch.slots(), batch.cpmNanoUsd(), batch.slots().length);
+            synchronized (writer) {
+                for (int i = 0; i < batch.slots().length; i++) {
+                    writer.reprice(batch.slots()[i], batch.cpmNanoUsd()[i]);
+                }
+                index = writer.publish();
             }
             prices.applied(batch);
         }
     }
 
     private void indexSome() {
-        Pending first = takePending();
-        if (first == null) {
-            return;
-        }
-        List<Listed> done = new ArrayList<>();
+        var slotsAndRevisions = new LongArrayList();
         long untilNanos = System.nanoTime() + RUN_NANOS;
-        Iterable<CampaignIndex.Entry<Listed>> entries = () -> Stream.iterate(
-                        first, Objects::nonNull, _ -> System.nanoTime() - untilNanos < 0 ? takePending() : null)
-                .map(this::entry)
-                .peek(entry -> done.add(entry.attachment()))
-                .iterator();
-        synchronized (building) {
-            index = index.with(entries);
+        synchronized (writer) {
+            for (Pending next; System.nanoTime() - untilNanos < 0 && (next = takePending()) != null; ) {
+                int slot = slot(next.shard(), next.definition().campaign());
+                index(slot, next);
+                slotsAndRevisions.add(slot);
+                slotsAndRevisions.add(next.definition().sequence());
+            }
+            index = slotsAndRevisions.isEmpty() ? index : writer.publish();
         }
-        done.forEach(each -> funded.indexed(each.slot(), each.revision()));
+        for (int i = 0; i < slotsAndRevisions.size(); i += 2) {
+            funded.indexed((int) slotsAndRevisions.getLong(i), slotsAndRevisions.getLong(i + 1));
+        }
     }
 
     private @Nullable Pending takePending() {
@@ -203,24 +209,17 @@ public final class CampaignIndexer {
         }
     }
 
-    private CampaignIndex.Entry<Listed> entry(Pending pending) {
-        Definition definition = pending.definition();
-        int slot = slot(pending.shard(), definition.campaign());
-        var listed = new Listed(pending.shard(), definition.campaign(), slot, definition.sequence());
-        return new CampaignIndex.Entry<>(slot, listed, offerOf(pending, slot));
-    }
-
     /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
-    private @Nullable Offer offerOf(Pending pending, int slot) {
+    private void index(int slot, Pending pending) {
+        Definition definition = pending.definition();
         try {
-            Offer offer = CampaignCodec.decodeOffer(pending.definition().offer());
+            Offer offer = CampaignCodec.decodeOffer(definition.offer());
             var _ = offer.zoneRules(); // Throws if this node lacks the zone.
-            return offer.withBidCpm(
-                    new Money(prices.forDefinition(slot, offer.bidCpm().nanoUsd())));
+            long cpmNanoUsd = prices.forDefinition(slot, offer.bidCpm().nanoUsd());
+            writer.put(slot, definition.sequence(), offer.withBidCpm(new Money(cpmNanoUsd)));
         } catch (RuntimeException e) {
-            LOG.error(
-                    "Cannot read campaign {} of shard {}", pending.definition().campaign(), pending.shard(), e);
-            return null;
+            LOG.error("Cannot read campaign {} of shard {}", definition.campaign(), pending.shard(), e);
+            writer.remove(slot);
         }
     }
 

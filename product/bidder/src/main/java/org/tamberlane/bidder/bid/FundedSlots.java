@@ -2,7 +2,7 @@ package org.tamberlane.bidder.bid;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.tamberlane.escrow.wallet.FundingState;
 
 /** The hints of which campaigns to ask for money, as bitmaps over the index's slots. Any thread may use it. */
@@ -32,10 +32,10 @@ final class FundedSlots {
     }
 
     /** After a refusal. What it unmarks is checked under the lock, so that money arriving meanwhile is not overlooked. */
-    void recheck(int slot, Supplier<FundingState> latest) {
-        if (funded.has(slot) || latest.get() == FundingState.NONE) {
+    void recheck(int slot, IntFunction<FundingState> latest) {
+        if (funded.has(slot) || latest.apply(slot) == FundingState.NONE) {
             synchronized (this) {
-                switch (latest.get()) {
+                switch (latest.apply(slot)) {
                     case FUNDED -> {}
                     case COUNTING_MISSES -> funded.remove(slot);
                     case NONE -> unmark(slot);
@@ -48,10 +48,10 @@ final class FundedSlots {
      * For a campaign whose wallet has heard of a newer revision. Until that is indexed, it could only be refused. Does
      * nothing if it has been indexed meanwhile.
      */
-    synchronized void unmarkUntilReindexed(Listed campaign) {
-        if (campaign.slot() < indexedRevisions.length && indexedRevisions[campaign.slot()] == campaign.revision()) {
-            awaitingIndex.set(campaign.slot());
-            unmark(campaign.slot());
+    synchronized void unmarkUntilReindexed(int slot, long revision) {
+        if (slot < indexedRevisions.length && indexedRevisions[slot] == revision) {
+            awaitingIndex.set(slot);
+            unmark(slot);
         }
     }
 

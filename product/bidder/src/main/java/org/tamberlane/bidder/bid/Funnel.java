@@ -6,12 +6,12 @@ import org.tamberlane.status.MatchCounts;
 /** Hears what became of the impressions that campaigns matched, from every bidding thread. */
 @FunctionalInterface
 public interface Funnel {
-    void count(Listed campaign, MatchOutcome outcome, int impressions);
+    void count(int shard, int campaign, MatchOutcome outcome, int impressions);
 
     static Funnel into(MatchCounts counts) {
-        return (campaign, outcome, impressions) -> counts.add(
-                campaign.shard(),
-                campaign.number(),
+        return (shard, campaign, outcome, impressions) -> counts.add(
+                shard,
+                campaign,
                 switch (outcome) {
                     case BID -> MatchCounts.End.BID;
                     case OUTBID -> MatchCounts.End.OUTBID;

@@ -1,15 +1,22 @@
 package org.tamberlane.bidder.bid;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.tamberlane.escrow.message.Bid.idPrefix;
+
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
+import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.json.Text;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.escrow.bidder.Source;
+import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Slice;
@@ -19,7 +26,7 @@ import org.tamberlane.escrow.wallet.Wallet;
  * The money behind one thread's response. Between {@link #open} and {@link #take} it reserves for each bid, under one
  * permit a shard, and signs the bid's notice URLs.
  */
-final class Reservations implements Buyer<Listed> {
+final class Reservations implements Buyer {
     enum Standing {
         PERMITTED,
         NO_PERMIT,
@@ -28,15 +35,55 @@ final class Reservations implements Buyer<Listed> {
         NO_NOTICES
     }
 
-    /** The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. */
-    record Held(
-            Slice slice,
-            int slot,
-            int shard,
-            Source source,
-            long nanoUsd,
-            boolean test,
-            @Nullable Held earlier) {}
+    /**
+     * The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. The
+     * object is reused once it is settled.
+     */
+    final class Held implements Reservation {
+        private @Nullable Held earlier;
+        private @Nullable Slice slice;
+        private @Nullable Source ofSource;
+        private int slot;
+        private int shard;
+        private long number;
+        private long nanoUsd;
+        private boolean test;
+
+        @Override
+        public void writeBidId(JsonOutput out) {
+            out.raw(shards[shard].idPrefix).base36(number);
+        }
+
+        @Override
+        public void writeWinUrl(Bid bid, JsonOutput out) {
+            describe(bid, this);
+            String macro = Objects.requireNonNull(exchange).auction().price().macro();
+            Objects.requireNonNull(urls).writeWin(token, macro, out);
+        }
+
+        @Override
+        public void writeLossUrl(Bid bid, JsonOutput out) {
+            Objects.requireNonNull(urls).writeLoss(token, out);
+        }
+    }
+
+    /** This thread's view of one shard. */
+    private static final class Shard {
+        final Wallet wallet;
+        Permit permit;
+
+        /** Whether the present request may bid under the permit. */
+        boolean usable;
+
+        byte[] idPrefix = {};
+        long idPrefixLease = -1;
+        long nextNumber;
+
+        Shard(Wallet wallet) {
+            this.wallet = wallet;
+            permit = wallet.permit();
+        }
+    }
 
     /** The most that one request's auctions may hold up the others on its thread. */
     private static final long MAX_MATCHING_NANOS = 2_000_000;
@@ -45,11 +92,11 @@ final class Reservations implements Buyer<Listed> {
     private final FundedSlots funded;
     private final MissAllowance misses = new MissAllowance(System.nanoTime());
     private final int thread;
-    private final @Nullable Permit[] permitByShard;
-    private final long[] nextNumberByShard;
-    private final StringBuilder bidId = new StringBuilder();
+    private final Shard[] shards;
+    private final IntFunction<FundingState> latestFunding;
+    private final Token token = new Token();
     private @Nullable Held held;
-    private org.tamberlane.escrow.message.@Nullable Bid latest;
+    private @Nullable Held spare;
     private @Nullable Exchange exchange;
     private @Nullable Source source;
     private @Nullable NoticeUrls urls;
@@ -62,19 +109,22 @@ final class Reservations implements Buyer<Listed> {
         this.parts = parts;
         funded = parts.campaigns().funded();
         this.thread = thread;
-        permitByShard = new Permit[parts.wallets().size()];
-        nextNumberByShard = new long[permitByShard.length];
+        shards = parts.wallets().stream().map(Shard::new).toArray(Shard[]::new);
+        latestFunding = slot -> shards[slot % shards.length].wallet.permit().fundingState(slot / shards.length);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos, long wallMillis) {
-        source = parts.sources().of(exchange.name());
-        if (source.bidShare() < 1
+        if (this.exchange != exchange || this.urls != urls) { // Storing a reference costs a collector's barrier.
+            this.exchange = exchange;
+            this.urls = urls;
+            source = parts.sources().of(exchange.name());
+        }
+        if (Objects.requireNonNull(source).bidShare() < 1
                 && exchange.expectsNotices()
                 && ThreadLocalRandom.current().nextDouble() >= source.bidShare()) {
             return Standing.NO_NOTICES;
         }
-        this.exchange = exchange;
-        this.urls = urls;
         this.nowNanos = nowNanos;
         this.wallMillis = wallMillis;
         sendByNanos = deadlineNanos;
@@ -82,16 +132,19 @@ final class Reservations implements Buyer<Listed> {
         boolean anyUsable = false;
         boolean anyStopped = false;
         boolean anyBehind = false;
-        for (int shard = 0; shard < permitByShard.length; shard++) {
-            Wallet wallet = parts.wallets().get(shard);
+        for (Shard shard : shards) {
+            Wallet wallet = shard.wallet;
             Permit permit = wallet.permit();
+            if (shard.permit != permit) {
+                shard.permit = permit;
+            }
             boolean stopped = permit.stops().stops(parts.region(), exchange.name());
             boolean usable = !stopped && permit.isValid(nowNanos);
             if (usable && wallet.bidShare() < 1 && ThreadLocalRandom.current().nextDouble() >= wallet.bidShare()) {
                 usable = false;
                 anyBehind = true;
             }
-            permitByShard[shard] = usable ? permit : null;
+            shard.usable = usable;
             if (usable) {
                 winWindowMillis = Math.min(winWindowMillis, permit.winWindowMillis());
             }
@@ -119,14 +172,19 @@ final class Reservations implements Buyer<Listed> {
 
     /** Counts the money as used if the response was sent, and otherwise gives it back. */
     void settle(@Nullable Held money, boolean sent) {
-        for (Held each = money; each != null; each = each.earlier()) {
-            if (sent && !each.test()) {
-                each.slice().commit(each.nanoUsd());
-                each.source().countBid(each.shard());
+        for (Held each = money, earlier; each != null; each = earlier) {
+            Slice slice = Objects.requireNonNull(each.slice);
+            if (sent && !each.test) {
+                slice.commit(each.nanoUsd);
+                Objects.requireNonNull(each.ofSource).countBid(each.shard);
             } else {
-                each.slice().cancel(each.nanoUsd());
-                funded.markFunded(each.slot());
+                slice.cancel(each.nanoUsd);
+                funded.markFunded(each.slot);
             }
+            earlier = each.earlier;
+            each.slice = null;
+            each.earlier = spare;
+            spare = each;
         }
     }
 
@@ -147,83 +205,84 @@ final class Reservations implements Buyer<Listed> {
     }
 
     @Override
-    public boolean reserve(Bid<Listed> bid) {
-        Listed campaign = bid.campaign();
-        Permit permit = permitByShard[campaign.shard()];
-        if (permit == null || parts.campaigns().prices().isOverdue(campaign.slot(), nowNanos)) {
-            return false;
+    public @Nullable Reservation reserve(Bid bid) {
+        int slot = bid.slot();
+        int campaign = slot / shards.length;
+        int shardNumber = slot - campaign * shards.length;
+        Shard shard = shards[shardNumber];
+        if (!shard.usable || parts.campaigns().prices().isOverdue(slot, nowNanos)) {
+            return null;
         }
-        Slice slice = permit.reserve(campaign.number(), campaign.revision(), bid.costNanoUsd());
+        Permit permit = shard.permit;
+        Slice slice = permit.reserve(campaign, bid.revision(), bid.costNanoUsd());
         if (slice == null) {
-            if (permit.isSuperseded(campaign.number(), campaign.revision())) {
-                funded.unmarkUntilReindexed(campaign);
-            } else {
-                if (permit.fundingState(campaign.number()) != FundingState.FUNDED) {
-                    misses.spend(nowNanos);
-                }
-                Wallet wallet = parts.wallets().get(campaign.shard());
-                funded.recheck(campaign.slot(), () -> wallet.permit().fundingState(campaign.number()));
-            }
-            return false;
+            noteRefusal(slot, campaign, bid.revision(), permit);
+            return null;
         }
         if (permit.untilNanos() - sendByNanos < 0) {
             sendByNanos = permit.untilNanos();
         }
+        if (shard.idPrefixLease != permit.lease()) {
+            shard.idPrefixLease = permit.lease();
+            shard.idPrefix = idPrefix(shardNumber, permit.lease(), thread).getBytes(US_ASCII);
+        }
         slice.noteDelay(bid.billingDelaySeconds());
-        held = new Held(
-                slice,
-                campaign.slot(),
-                campaign.shard(),
-                Objects.requireNonNull(source),
-                bid.costNanoUsd(),
-                bid.test(),
-                held);
-        latest = describe(bid, permit, slice);
-
-        return true;
+        Held money = spare == null ? new Held() : spare;
+        spare = money.earlier;
+        money.earlier = held;
+        held = money;
+        money.slice = slice;
+        money.ofSource = source;
+        money.slot = slot;
+        money.shard = shardNumber;
+        money.number = shard.nextNumber++;
+        money.nanoUsd = bid.costNanoUsd();
+        money.test = bid.test();
+        return money;
     }
 
-    private org.tamberlane.escrow.message.Bid describe(Bid<Listed> bid, Permit permit, Slice slice) {
-        int shard = bid.campaign().shard();
-        return new org.tamberlane.escrow.message.Bid(
-                shard,
-                slice.campaign,
-                slice.generation,
-                slice.listing().dayAt(wallMillis),
-                permit.lease(),
-                thread,
-                nextNumberByShard[shard]++,
-                permit.stampMillis(),
-                bid.test() ? 0 : bid.costNanoUsd(),
-                bid.multiplierMillionths(),
-                wallMillis,
-                Objects.requireNonNull(exchange).name(),
-                bid.creativeId().toString(),
-                bid.requestId().toString(),
-                bid.impId().toString(),
-                permit.epoch(),
-                Objects.requireNonNull(source).id());
+    private void noteRefusal(int slot, int campaign, long revision, Permit permit) {
+        if (permit.isSuperseded(campaign, revision)) {
+            funded.unmarkUntilReindexed(slot, revision);
+            return;
+        }
+        if (permit.fundingState(campaign) != FundingState.FUNDED) {
+            misses.spend(nowNanos);
+        }
+        funded.recheck(slot, latestFunding);
+    }
+
+    private void describe(Bid bid, Held money) {
+        Permit permit = shards[money.shard].permit;
+        Slice slice = Objects.requireNonNull(money.slice);
+        token.shard = money.shard;
+        token.campaign = slice.campaign;
+        token.generation = slice.generation;
+        token.day = slice.listing().dayAt(wallMillis);
+        token.lease = permit.lease();
+        token.thread = thread;
+        token.number = money.number;
+        token.stampMillis = permit.stampMillis();
+        token.reservedNanoUsd = money.test ? 0 : money.nanoUsd;
+        token.quantityMillionths = bid.multiplierMillionths();
+        token.timeMillis = wallMillis;
+        byte[] name = Objects.requireNonNull(exchange).auction().nameBytes();
+        token.exchange.set(name, 0, name.length);
+        JsonOutput creative = bid.creativeId();
+        token.creative.set(creative.bytes(), 0, creative.length());
+        set(token.requestId, bid.requestId());
+        set(token.impId, bid.impId());
+        token.epoch = permit.epoch();
+        token.source = Objects.requireNonNull(source).id();
+        token.leastCpmNanoUsd = bid.leastCpmNanoUsd();
+    }
+
+    private static void set(Token.Span span, Text text) {
+        span.set(text.bytes(), text.offset(), text.length());
     }
 
     @Override
-    public void writeBidId(Bid<Listed> bid, JsonOutput out) {
-        bidId.setLength(0);
-        out.raw(Objects.requireNonNull(latest).appendId(bidId));
-    }
-
-    @Override
-    public void writeWinUrl(Bid<Listed> bid, JsonOutput out) {
-        String macro = Objects.requireNonNull(exchange).auction().price().macro();
-        Objects.requireNonNull(urls).writeWin(Objects.requireNonNull(latest), bid.leastCpmNanoUsd(), macro, out);
-    }
-
-    @Override
-    public void writeLossUrl(Bid<Listed> bid, JsonOutput out) {
-        Objects.requireNonNull(urls).writeLoss(Objects.requireNonNull(latest), out);
-    }
-
-    @Override
-    public void countMatches(Listed campaign, MatchOutcome outcome, int impressions) {
-        parts.funnel().count(campaign, outcome, impressions);
+    public void countMatches(int slot, MatchOutcome outcome, int impressions) {
+        parts.funnel().count(slot % shards.length, slot / shards.length, outcome, impressions);
     }
 }

@@ -7,7 +7,6 @@ import static org.tamberlane.auction.Bid.costNanoUsd;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.LossReason;
@@ -47,46 +46,47 @@ public final class NoticeUrls {
 
     private static final Pattern BEFORE_MULTIPLIER = Pattern.compile("(?i)(;|%3B)qty(=|%3D)");
 
+    private static final byte[] PRICE = "?price=".getBytes(ISO_8859_1);
+    private static final byte[] REASON = ("?reason=" + LossReason.MACRO).getBytes(ISO_8859_1);
+
     private final Settings settings;
     private final Tokens tokens;
+    private final byte[] winStart;
+    private final byte[] lossStart;
 
     public NoticeUrls(Settings settings) {
         this.settings = settings;
         tokens = settings.newTokens();
+        winStart = (settings.noticeUrl() + "/" + WIN + "/").getBytes(ISO_8859_1);
+        lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
 
-    public void writeWin(Bid bid, long leastCpmNanoUsd, String priceMacro, JsonOutput out) {
-        out.raw(settings.noticeUrl()).raw("/" + WIN + "/");
-        writeToken(Purpose.WIN, bid, leastCpmNanoUsd, out);
-        out.raw("?price=").raw(priceMacro);
-        if (bid.quantityMillionths() != Imp.ONE_IN_MILLIONTHS) {
+    public void writeWin(Token token, String priceMacro, JsonOutput out) {
+        out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(priceMacro);
+        if (token.quantityMillionths != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
         }
     }
 
-    public void writeLoss(Bid bid, JsonOutput out) {
-        out.raw(settings.noticeUrl()).raw("/" + LOSS + "/");
-        writeToken(Purpose.LOSS, bid, 0, out);
-        out.raw("?reason=" + LossReason.MACRO);
-    }
-
-    private void writeToken(Purpose purpose, Bid bid, long leastCpmNanoUsd, JsonOutput out) {
-        int length = tokens.signInPlace(purpose, bid, leastCpmNanoUsd);
-        out.raw(tokens.lastSigned(), 0, length);
+    /** Trims the token. */
+    public void writeLoss(Token token, JsonOutput out) {
+        token.trimForLoss();
+        out.raw(lossStart).raw(tokens.sign(Purpose.LOSS, token)).raw(REASON);
     }
 
     public Reading read(Target target, long wallMillis) {
         Purpose purpose = target.kind().equals(WIN) ? Purpose.WIN : Purpose.LOSS;
-        Optional<Token> verified;
+        byte[] text = target.name().getBytes(ISO_8859_1);
+        Token verified;
         try {
-            verified = tokens.verify(purpose, target.name().getBytes(ISO_8859_1));
+            verified = tokens.verify(purpose, text, 0, text.length);
         } catch (NewerFormatException _) {
             return Reading.Nothing.TOO_NEW;
         }
-        if (verified.isEmpty()) {
+        if (verified == null) {
             return Reading.Nothing.NOT_OURS;
         }
-        Bid bid = verified.get().bid();
+        Bid bid = verified.bid();
         if (bid.reservedNanoUsd() == 0) {
             return Reading.Nothing.NOT_BILLABLE;
         }
@@ -97,7 +97,7 @@ public final class NoticeUrls {
                     ? new Reading.Settle(new Notice(Notice.Kind.FINAL_LOSS, bid, 0, wallMillis))
                     : Reading.Nothing.NOT_BILLABLE;
         }
-        return readWin(verified.get(), Objects.requireNonNullElse(target.parameter("price"), ""), wallMillis);
+        return readWin(verified, Objects.requireNonNullElse(target.parameter("price"), ""), wallMillis);
     }
 
     private Reading readWin(Token token, String terms, long wallMillis) {
@@ -118,7 +118,7 @@ public final class NoticeUrls {
         if (cpmNanoUsd == PriceFormat.AUDIT) {
             return Reading.Nothing.NOT_BILLABLE;
         }
-        if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd()) {
+        if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
             return new Reading.Settle(
                     new Notice(Notice.Kind.UNPRICED_WIN, bid, costAtBidNanoUsd(millionths, bid), wallMillis));
         }

@@ -8,7 +8,7 @@ import org.tamberlane.escrow.wallet.FundingState;
 
 class FundedSlotsTest {
     private static final int SLOT = 200;
-    private static final Listed FIRST_REVISION = new Listed(0, SLOT, SLOT, 1);
+    private static final long FIRST_REVISION = 1;
 
     private final FundedSlots funded = new FundedSlots();
 
@@ -16,7 +16,7 @@ class FundedSlotsTest {
     void anEditedCampaignIsPassedOverUntilItIsIndexedAgain() {
         funded.indexed(SLOT, 1);
         funded.markFunded(SLOT);
-        funded.unmarkUntilReindexed(FIRST_REVISION);
+        funded.unmarkUntilReindexed(SLOT, FIRST_REVISION);
         assertThat(marked()).isEmpty();
         funded.indexed(SLOT, 2);
         assertThat(marked()).containsExactly(SLOT);
@@ -27,7 +27,7 @@ class FundedSlotsTest {
         funded.indexed(SLOT, 1);
         funded.markFunded(SLOT);
         funded.indexed(SLOT, 2);
-        funded.unmarkUntilReindexed(FIRST_REVISION);
+        funded.unmarkUntilReindexed(SLOT, FIRST_REVISION);
         assertThat(marked()).containsExactly(SLOT);
     }
 
@@ -35,9 +35,9 @@ class FundedSlotsTest {
     void indexingDoesNotMarkACampaignWithoutMoney() {
         funded.indexed(SLOT, 1);
         funded.markFunded(SLOT);
-        funded.recheck(SLOT, () -> FundingState.FUNDED);
+        funded.recheck(SLOT, _ -> FundingState.FUNDED);
         assertThat(marked()).containsExactly(SLOT);
-        funded.recheck(SLOT, () -> FundingState.NONE);
+        funded.recheck(SLOT, _ -> FundingState.NONE);
         funded.indexed(SLOT, 2);
         assertThat(marked()).isEmpty();
     }
@@ -51,11 +51,11 @@ class FundedSlotsTest {
         funded.markFunded(SLOT);
         assertThat(marked()).containsExactly(SLOT);
 
-        funded.recheck(SLOT, () -> FundingState.COUNTING_MISSES);
+        funded.recheck(SLOT, _ -> FundingState.COUNTING_MISSES);
         assertThat(marked(false)).isEmpty();
         assertThat(marked(true)).containsExactly(SLOT);
 
-        funded.recheck(SLOT, () -> FundingState.NONE);
+        funded.recheck(SLOT, _ -> FundingState.NONE);
         assertThat(marked()).isEmpty();
     }
 

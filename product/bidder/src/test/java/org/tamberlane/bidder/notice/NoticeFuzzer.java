@@ -8,6 +8,7 @@ import java.util.List;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 
 /** A Jazzer target: no URL throws, none but our own tokens settle anything, and no price gives a negative cost. */
@@ -48,6 +49,6 @@ public final class NoticeFuzzer {
     }
 
     private static String token(Tokens.Purpose purpose, Bid bid) {
-        return new String(Samples.SETTINGS.newTokens().sign(purpose, bid), ISO_8859_1);
+        return new String(Samples.SETTINGS.newTokens().sign(purpose, Token.of(bid, 0)), ISO_8859_1);
     }
 }

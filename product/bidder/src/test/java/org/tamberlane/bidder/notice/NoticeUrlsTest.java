@@ -12,6 +12,7 @@ import org.tamberlane.bidder.notice.NoticeUrls.Reading;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.token.Token;
 
 class NoticeUrlsTest {
     private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
@@ -48,7 +49,7 @@ class NoticeUrlsTest {
     })
     void aPriceUnderTheLeastIsUnreadable(String price, Notice.Kind kind, long costNanoUsd) {
         var out = new JsonOutput();
-        urls.writeWin(bid, 1_000_000_000, price, out);
+        urls.writeWin(Token.of(bid, 1_000_000_000), price, out);
         assertThat(read(urls, out.toString())).isEqualTo(new Reading.Settle(new Notice(kind, bid, costNanoUsd, 0)));
     }
 
@@ -119,13 +120,13 @@ class NoticeUrlsTest {
 
     private String winUrl(Bid won, String price) {
         var out = new JsonOutput();
-        urls.writeWin(won, 0, price, out);
+        urls.writeWin(Token.of(won, 0), price, out);
         return out.toString();
     }
 
     private String lossUrl(String reason) {
         var out = new JsonOutput();
-        urls.writeLoss(bid, out);
+        urls.writeLoss(Token.of(bid, 0), out);
         return out.toString().replace("${AUCTION_LOSS}", reason);
     }
 

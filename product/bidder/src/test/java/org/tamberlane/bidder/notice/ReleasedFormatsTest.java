@@ -63,10 +63,8 @@ class ReleasedFormatsTest {
         var tokens = new Tokens(Map.of("1", HexFormat.of().parseHex(KEY_OF_346D2D1)), "1");
         Bid bid = bidOf346d2d1(36, 4_039_286_485_518L);
 
-        assertThat(tokens.verify(Tokens.Purpose.WIN, WIN_TOKEN_OF_346D2D1.getBytes(US_ASCII)))
-                .contains(new Token(bid, 0));
-        assertThat(tokens.verify(Tokens.Purpose.LOSS, LOSS_TOKEN_OF_346D2D1.getBytes(US_ASCII)))
-                .contains(new Token(bid.forLoss(), 0));
+        assertThat(bidIn(WIN_TOKEN_OF_346D2D1, Tokens.Purpose.WIN, tokens)).isEqualTo(bid);
+        assertThat(bidIn(LOSS_TOKEN_OF_346D2D1, Tokens.Purpose.LOSS, tokens)).isEqualTo(bid.forLoss());
     }
 
     @Test
@@ -85,10 +83,8 @@ class ReleasedFormatsTest {
     void theFirstReleasesTokensVerify() {
         var tokens = new Tokens(Map.of("1", "a secret for tests".getBytes(US_ASCII)), "1");
 
-        assertThat(tokens.verify(Tokens.Purpose.WIN, WIN_TOKEN.getBytes(US_ASCII)))
-                .contains(new Token(BID, 0));
-        assertThat(tokens.verify(Tokens.Purpose.LOSS, LOSS_TOKEN.getBytes(US_ASCII)))
-                .contains(new Token(BID.forLoss(), 0));
+        assertThat(bidIn(WIN_TOKEN, Tokens.Purpose.WIN, tokens)).isEqualTo(BID);
+        assertThat(bidIn(LOSS_TOKEN, Tokens.Purpose.LOSS, tokens)).isEqualTo(BID.forLoss());
     }
 
     @Test
@@ -130,5 +126,11 @@ class ReleasedFormatsTest {
                 "1",
                 4_039_199_914_895L,
                 Bid.NO_SOURCE);
+    }
+
+    private static Bid bidIn(String text, Tokens.Purpose purpose, Tokens tokens) {
+        Token token = tokens.verify(purpose, text.getBytes(US_ASCII), 0, text.length());
+        assertThat(token.leastCpmNanoUsd).isZero();
+        return token.bid();
     }
 }

@@ -57,7 +57,8 @@ class RouterTest {
     private final Router router = new Router(
             () -> settings,
             new BidEndpoint(
-                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), (_, _, _) -> {}), 0),
+                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), (_, _, _, _) -> {}),
+                    0),
             List.of(),
             (_, _) -> {},
             new Meters(new PrometheusRegistry()));

@@ -77,20 +77,12 @@ public record Bid(
 
     /** The bid's id, unique in the cluster. */
     public String id() {
-        return appendId(new StringBuilder()).toString();
+        return idPrefix(shard, lease, thread) + Long.toString(number, 36);
     }
 
-    /** Allocates nothing. */
-    public StringBuilder appendId(StringBuilder out) {
-        appendBase36(lease, out.append(shard).append('-'));
-        return appendBase36(number, out.append('-').append(thread).append('-'));
-    }
-
-    private static StringBuilder appendBase36(long natural, StringBuilder out) {
-        if (natural >= 36) {
-            appendBase36(natural / 36, out);
-        }
-        return out.append(Character.forDigit((int) (natural % 36), 36));
+    /** What comes before the number, which is in base 36. */
+    public static String idPrefix(int shard, long lease, int thread) {
+        return shard + "-" + Long.toString(lease, 36) + "-" + thread + "-";
     }
 
     /** The lease that the ledger knows the bid's account by. */

@@ -1,25 +1,17 @@
 package org.tamberlane.escrow.token;
 
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
-import org.tamberlane.escrow.message.Bid;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.NewerFormatException;
-import org.tamberlane.escrow.wire.Parts;
-import org.tamberlane.escrow.wire.WireReader;
-import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * Signs and verifies the tokens in notice URLs. Each thread needs its own.
+ * Signs and verifies the tokens in notice URLs, without garbage. Each thread needs its own.
  *
  * <p>A token is URL-safe base64 of: format, key id, purpose, the bid, its least price, and 128 bits of HMAC-SHA256 over those.
  */
@@ -29,97 +21,118 @@ public final class Tokens {
         LOSS
     }
 
-    private static final String ALGORITHM = "HmacSHA256";
+    private record Key(Token.Span id, Hmac hmac) {}
+
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
-    private final Map<String, Mac> macByKeyId = new HashMap<>();
-    private final String signingKeyId;
-    private final Mac signer;
-    private final WireWriter out = new WireWriter();
-    private byte[] plain = {};
-    private byte[] encoded = {};
+    private final Key[] keys;
+    private final Key signingKey;
+    private final TokenBytes plain = new TokenBytes();
+    private final byte[] signature = new byte[Hmac.BYTES];
+    private final Token verified = new Token();
+
+    // By length, since the JDK's base64 takes only whole arrays.
+    private final byte[][] plainArrays = new byte[TokenBytes.MOST_BYTES][];
+    private final byte[][] textArrays = new byte[TokenBytes.MOST_BYTES][];
 
     /** All the keys verify, and the one named signs. */
     public Tokens(Map<String, byte[]> secretByKeyId, String signingKeyId) {
-        secretByKeyId.forEach((id, secret) -> macByKeyId.put(id, mac(secret)));
-        this.signingKeyId = signingKeyId;
-        this.signer = Objects.requireNonNull(macByKeyId.get(signingKeyId), "the signing key is not among the keys");
+        keys = secretByKeyId.entrySet().stream()
+                .map(each -> key(each.getKey(), each.getValue()))
+                .toArray(Key[]::new);
+        signingKey = key(
+                signingKeyId,
+                Objects.requireNonNull(secretByKeyId.get(signingKeyId), "the signing key is not among the keys"));
     }
 
-    /** The token, in ASCII that needs no escaping in a URL, JSON or XML. */
-    public byte[] sign(Purpose purpose, Bid bid) {
-        int length = signInPlace(purpose, bid, 0);
-        return Arrays.copyOf(encoded, length);
-    }
-
-    /** As {@link #sign}, but leaves the token at the start of {@link #lastSigned} and returns its length. */
-    public int signInPlace(Purpose purpose, Bid bid, long leastCpmNanoUsd) {
-        out.clear().number(Format.RECORDS).text(signingKeyId).choice(purpose);
-        out.record(purpose == Purpose.LOSS ? bid.forLoss() : bid, Parts::writeBid)
-                .number(leastCpmNanoUsd);
-        int length = out.size() + SIGNATURE_BYTES;
-        if (plain.length <= length) {
-            plain = new byte[length + 1];
-            encoded = new byte[base64Length(plain.length)];
-        }
-        out.copyTo(plain);
-        signer.update(plain, 0, out.size());
-        System.arraycopy(signer.doFinal(), 0, plain, out.size(), SIGNATURE_BYTES);
-        // The encoder takes only whole arrays. With a zero after the token, its characters are as if it stood alone.
-        plain[length] = 0;
-        BASE64.encode(plain, encoded);
-        return base64Length(length);
-    }
-
-    /** Valid until the next signing. */
-    public byte[] lastSigned() {
-        return encoded;
-    }
-
-    private static int base64Length(int bytes) {
-        return Math.ceilDiv(4 * bytes, 3);
+    /** The token, in ASCII that needs no escaping in a URL, JSON or XML. Valid until the next call. */
+    public byte[] sign(Purpose purpose, Token token) {
+        int start = plain.put(purpose.ordinal(), plain.put(signingKey.id, plain.put(Format.RECORDS, 0)));
+        int end = plain.write(token, start);
+        signingKey.hmac.sign(plain.bytes, end, plain.bytes, end);
+        return encode(end + SIGNATURE_BYTES);
     }
 
     /**
-     * What it says, if this is exactly a token that one of our keys signed for this purpose.
+     * What the text says, if it is exactly a token that one of our keys signed for this purpose. Valid until the next call.
      *
      * @throws NewerFormatException if it is, but only a later version can read the rest
      */
-    public Optional<Token> verify(Purpose purpose, byte[] text) {
-        try {
-            byte[] token = Base64.getUrlDecoder().decode(text);
-            int signedBytes = token.length - SIGNATURE_BYTES;
-            var in = new WireReader(token, 0, signedBytes);
-            int format = in.index();
-            Mac mac = macByKeyId.get(in.text());
-            // Base64 ignores the spare bits of its last character, so an altered token could decode the same.
-            if (mac == null || in.number() != purpose.ordinal() || !Arrays.equals(BASE64.encode(token), text)) {
-                return Optional.empty();
-            }
-            mac.update(token, 0, signedBytes);
-            boolean ours = MessageDigest.isEqual(
-                    Arrays.copyOf(mac.doFinal(), SIGNATURE_BYTES),
-                    Arrays.copyOfRange(token, signedBytes, token.length));
-            if (!ours) {
-                return Optional.empty();
-            }
-            Format.requireKnown("token", format);
-            return Optional.of(new Token(in.inFormat(format).record(Parts::readBid), in.atEnd() ? 0 : in.amount()));
-        } catch (NewerFormatException tooNew) {
-            throw tooNew;
-        } catch (IllegalArgumentException | MalformedException notAToken) {
-            return Optional.empty();
+    public @Nullable Token verify(Purpose purpose, byte[] text, int from, int to) {
+        if (to - from >= TokenBytes.MOST_BYTES) {
+            return null;
         }
+        byte[] alone = ofLength(textArrays, to - from);
+        System.arraycopy(text, from, alone, 0, alone.length);
+        int end;
+        try {
+            end = Base64.getUrlDecoder().decode(alone, plain.bytes) - SIGNATURE_BYTES;
+        } catch (IllegalArgumentException notBase64) {
+            return null;
+        }
+        plain.position = 0;
+        long format = plain.number();
+        Key key = readKey(end);
+        if (key == null || plain.number() != purpose.ordinal() || !isSigned(key, end)) {
+            return null;
+        }
+        // Base64 ignores the spare bits of its last character, so an altered token could decode the same.
+        byte[] exact = encode(end + SIGNATURE_BYTES);
+        if (!Arrays.equals(exact, 0, exact.length, text, from, to)) {
+            return null;
+        }
+        Format.requireKnown("token", (int) format);
+        plain.read(verified, (int) format, end);
+        return verified;
     }
 
-    private static Mac mac(byte[] secret) {
-        try {
-            Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(secret, ALGORITHM));
-            return mac;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
+    private @Nullable Key readKey(int end) {
+        long length = plain.number();
+        int from = plain.position;
+        for (Key key : keys) {
+            int to = from + key.id.length;
+            if (length == key.id.length
+                    && to < end
+                    && Arrays.equals(key.id.bytes, 0, key.id.length, plain.bytes, from, to)) {
+                plain.position = to;
+                return key;
+            }
         }
+        return null;
+    }
+
+    /** In constant time. */
+    private boolean isSigned(Key key, int end) {
+        key.hmac.sign(plain.bytes, end, signature, 0);
+        int difference = 0;
+        for (int i = 0; i < SIGNATURE_BYTES; i++) {
+            difference |= signature[i] ^ plain.bytes[end + i];
+        }
+        return difference == 0;
+    }
+
+    private byte[] encode(int length) {
+        byte[] alone = ofLength(plainArrays, length);
+        System.arraycopy(plain.bytes, 0, alone, 0, length);
+        byte[] text = ofLength(textArrays, Math.ceilDiv(4 * length, 3));
+        BASE64.encode(alone, text);
+        return text;
+    }
+
+    private static byte[] ofLength(byte[][] arrays, int length) {
+        byte[] array = arrays[length];
+        if (array == null) {
+            array = new byte[length];
+            arrays[length] = array;
+        }
+        return array;
+    }
+
+    private static Key key(String id, byte[] secret) {
+        var span = new Token.Span();
+        byte[] utf8 = id.getBytes(UTF_8);
+        span.set(utf8, 0, utf8.length);
+        return new Key(span, new Hmac(secret));
     }
 }

@@ -1,0 +1,143 @@
+package org.tamberlane.auction.index;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.tamberlane.auction.response.AdTexts;
+import org.tamberlane.auction.rules.CampaignRules;
+import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+
+/**
+ * Takes edits of campaigns, and makes each {@link CampaignIndex}. A campaign is one of the {@link Rows}, which holds its rules
+ * and its ads' texts, and some {@link Postings}, which hold its price. It keeps no object for any. For one thread at a time.
+ *
+ * <p>The postings are a stack of layers, each much lighter than the one below. An edit hides the campaign in its layer, and files it
+ * anew together with the light ones.
+ */
+public final class IndexWriter {
+    /** A slot is the caller's small, dense number for a campaign, and its place in the bitmap of funded ones. */
+    public static final int MAX_SLOT = (1 << 24) - 1;
+
+    /** A layer is merged with those above it unless it has this many times their postings. */
+    private static final int RATIO = 4;
+
+    /** Filing this many postings takes about as long as an edit's other work. */
+    private static final int LIGHT = 1024;
+
+    /** {@link #tidy} files the bottom layer anew only once one in this many campaigns lies outside it. */
+    private static final int TIDY_RATIO = 32;
+
+    /** Reading the rules of fewer campaigns than this costs a request little, so it is not worth finding the exclusions anew. */
+    private static final int FEW_UNSIFTED = 32;
+
+    private final SlotTable table = new SlotTable();
+    private final Clauses scratch = new Clauses();
+    private final AdTexts texts = new AdTexts(scratch);
+    private final Anchors anchors = new Anchors();
+
+    /** The heaviest first. */
+    private final List<Layer> layers = new ArrayList<>();
+
+    private final BitSet changed = new BitSet();
+    private final BitSet unsifted = new BitSet();
+    private Exclusions exclusions = new Exclusions(table);
+
+    /** Adds or replaces a campaign. Its bids will name this revision. */
+    public void put(int slot, long revision, Offer offer) {
+        if (slot < 0 || slot > MAX_SLOT) {
+            throw new IllegalArgumentException("slot " + slot + " is not between 0 and " + MAX_SLOT);
+        }
+        long price = microUsd(offer.bidCpm().nanoUsd());
+        CampaignRules.write(offer, revision, scratch);
+        texts.write(offer);
+        table.setRow(slot, scratch.words(), 0, scratch.size());
+        anchors.read(scratch.words(), 0);
+        table.anchorCounts[slot] = anchors.count();
+        table.cpmMicroUsd[slot] = price;
+        table.signatures[slot] = Signature.of(offer, scratch.words());
+        changed.set(slot);
+        unsifted.set(slot);
+    }
+
+    public void remove(int slot) {
+        table.clear(slot);
+        changed.set(slot);
+    }
+
+    /** Does nothing for an empty slot. The row stays, so it costs the same however long the campaign's block lists are. */
+    public void reprice(int slot, long cpmNanoUsd) {
+        if (table.has(slot)) {
+            table.cpmMicroUsd[slot] = microUsd(cpmNanoUsd);
+            changed.set(slot);
+        }
+    }
+
+    /** The index with all the edits so far. Earlier ones stay as they were. */
+    public CampaignIndex publish() {
+        return publish(layers.size());
+    }
+
+    /** As {@link #publish}, but it also makes look-ups quicker and frees memory. Worth it once a run of edits has ended. */
+    public CampaignIndex tidy() {
+        int size = 0;
+        for (int slot = 0; slot < table.rowLengths.length; slot++) {
+            size += table.has(slot) ? 1 : 0;
+            if (table.has(slot) && table.rows.isInSparsePage(table.addresses[slot])) {
+                table.setRow(slot, table.page(slot), table.row(slot), table.rowLengths[slot]);
+                changed.set(slot);
+            }
+        }
+        if (unsifted.cardinality() >= FEW_UNSIFTED) {
+            exclusions = new Exclusions(table);
+            unsifted.clear();
+        }
+        int atBottom = layers.isEmpty()
+                ? 0
+                : layers.getFirst().without(changed).members().cardinality();
+        return publish(size - atBottom > size / TIDY_RATIO ? 0 : layers.size() <= 2 ? layers.size() : 1);
+    }
+
+    private CampaignIndex publish(int mostKept) {
+        var filed = (BitSet) changed.clone();
+        while (layers.size() > mostKept) {
+            filed.or(layers.removeLast().members());
+        }
+        layers.replaceAll(layer -> layer.without(changed));
+        layers.removeIf(layer -> layer.members().isEmpty());
+        changed.clear();
+        long postings = keepOccupied(filed);
+        while (postings > 0
+                && !layers.isEmpty()
+                && layers.getLast().postings().size() <= Math.max(LIGHT, RATIO * postings)) {
+            BitSet merged = layers.removeLast().members();
+            postings += keepOccupied(merged);
+            filed.or(merged);
+        }
+        if (postings > 0) {
+            layers.add(new Layer(new Postings(table, filed, Math.toIntExact(postings)), filed, new long[0]));
+        }
+        return new CampaignIndex(table.rows.pages(), layers, exclusions, unsifted.toLongArray());
+    }
+
+    /** Returns how many postings the slots have. */
+    private long keepOccupied(BitSet slots) {
+        long postings = 0;
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            if (table.has(slot)) {
+                postings += table.anchorCounts[slot];
+            } else {
+                slots.clear(slot);
+            }
+        }
+        return postings;
+    }
+
+    private static long microUsd(long cpmNanoUsd) {
+        if (cpmNanoUsd < 0 || cpmNanoUsd % 1000 != 0 || cpmNanoUsd / 1000 > Postings.MAX_PRICE) {
+            throw new IllegalArgumentException("no valid campaign bids " + Money.format(cpmNanoUsd));
+        }
+        return cpmNanoUsd / 1000;
+    }
+}
