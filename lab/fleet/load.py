@@ -62,7 +62,7 @@ def play(machine: Machine, start: int, linger_seconds: int) -> None:
 
 def generator_options(plan: Plan, generator: Generator) -> list[str]:
     region = generator.region
-    share = 1 / len(region.generators)
+    share = generator.share
     first, *later = region.phases
     options = ["--no-admin", "--generator", str(generator.number), "--origin", str(plan.regions.index(region))]
     options += ["--rate", str(first.rate * share), "--duration", f"{first.seconds}s", "--notice-pipeline", "64"]

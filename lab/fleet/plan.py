@@ -43,6 +43,8 @@ class Region:
     bidders: list[str]
     generators: list[str]
     phases: list[Phase]
+    # Each generator's part of the rates, in proportion. Without them, the parts are equal.
+    weights: list[float] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -59,6 +61,7 @@ class Generator:
     host: str
     region: Region
     bidders: list[Node]
+    share: float
 
 
 @dataclass(frozen=True)
@@ -73,6 +76,7 @@ class Plan:
     bidder_threads: int = 1
     bidders_per_generator: int = 4
     https: bool = False
+    floor: str = ""
     sentinels: bool = False
     workload_options: list[str] = field(default_factory=list)
     exchange_options: list[str] = field(default_factory=list)
@@ -118,10 +122,11 @@ class Plan:
         generators: list[Generator] = []
         for region in self.regions:
             bidders = [node for node in self.nodes("bidder") if node.region == region.name]
+            weights = region.weights or [1] * len(region.generators)
             for index, host in enumerate(region.generators):
                 first = index * len(bidders) // len(region.generators)
                 taken = (bidders[first:] + bidders[:first])[: self.bidders_per_generator]
-                generators.append(Generator(len(generators), host, region, taken))
+                generators.append(Generator(len(generators), host, region, taken, weights[index] / sum(weights)))
         return generators
 
     def admin_urls(self, first_region: str | None = None) -> list[str]:

@@ -14,7 +14,7 @@ from sampling import INTERVAL_SECONDS
 ROLES = ("bidder", "broker", "ledger")
 SHED = ("no_bids_total{reason=overload}", "no_bids_total{reason=deadline}")
 COLUMNS = (
-    "second  requests/s  missed%  shed%  bid%  p99 ms: median worst  inside p99 max"
+    "second  requests/s  missed%  shed%  bid%  p99 ms: median worst  inside p99 max  over 15 ms%"
     "  wins/s  acked/s  failed/s  win p99  spool MB  cores: bidder broker ledger  steal"
 )
 
@@ -67,11 +67,13 @@ class Run:
         shed = sum(self.rate("bidder", name, span) for name in SHED) / requests if rate("requests") else 0
         p99s = self.column("p99_ms", span) or [0]
         inside_p99, inside_max = self.inside_millis(span, (0.99, 1))
+        answers, quick = (self.rate("bidder", f"request_seconds_bucket{{le={le}}}", span) for le in ("+Inf", 0.015))
         bidder, broker, ledger = (self.rate(role, "cpu", span) for role in ROLES)
         return (
-            f"{span.start:6} {requests:11,.0f} {100 * missed:8.3f} {100 * shed:6.2f}"
+            f"{span.start:6} {requests:11,.0f} {100 * missed:8.3f} {100 * shed:6.3f}"
             f" {100 * rate('requests_bid_on') / requests:5.1f} {median(p99s):15.1f} {max(p99s):5.0f}"
-            f" {inside_p99:11.1f} {inside_max:3.0f} {rate('wins'):7,.0f}"
+            f" {inside_p99:11.1f} {inside_max:3.0f} {100 * (answers - quick) / max(1, answers):12.3f}"
+            f" {rate('wins'):7,.0f}"
             f" {self.rate('bidder', 'notices_total{kind=win,outcome=saved}', span):8,.0f} {rate('win_failures'):9,.0f}"
             f" {median(self.column('win_p99_ms', span) or [0]):8.0f}"
             f" {self.samples[span.stop, 'bidder']['spool_bytes'] / 1e6:9.0f}"

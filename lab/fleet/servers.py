@@ -13,6 +13,7 @@ from plan import EXCHANGES, FILES_PORT, Plan
 
 SENTINEL_SIZES = ("970x250", "160x600", "300x600", "336x280")
 VICTIM_SIZE = "320x100"
+USUAL_BID_PERCENT = 40
 # docs/sizing.md asks for these between regions.
 TCP_BUFFERS = {"tcp_wmem": "4096 16384 33554432", "tcp_rmem": "4096 131072 33554432"}
 
@@ -66,6 +67,9 @@ def up(machine: Machine) -> None:
     machine.start("files", [sys.executable, "-m", "http.server", "-d", str(machine.served), str(FILES_PORT)])
     for setting, value in TCP_BUFFERS.items():
         Path("/proc/sys/net/ipv4", setting).write_text(value)
+    if plan.floor:
+        start_floors(machine)
+        return
     # A ledger node's folder is named in the fleet file, relative to it.
     (plan.folder / "data").symlink_to(machine.data)
     for node in machine.nodes("ledger") + machine.nodes("broker"):
@@ -83,6 +87,14 @@ def up(machine: Machine) -> None:
         machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
     for node in machine.nodes():
         get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
+
+
+def start_floors(machine: Machine) -> None:
+    plan = machine.plan
+    tls = [str(plan.folder / "https.pem"), str(plan.folder / "https.key")] if plan.https else []
+    for node in machine.nodes("bidder"):
+        floor = [plan.floor, str(plan.bidder_threads), str(USUAL_BID_PERCENT), *tls]
+        machine.start(node.name, ["env", f"FLOOR_PORT={node.port}", *floor])
 
 
 def load_campaigns(machine: Machine) -> None:

@@ -1,6 +1,7 @@
 // The least that a bidder can cost: threads that frame HTTP/1.1 requests, gunzip them if need be, and answer.
 //   floor THREADS BID_PERCENT [CERT.pem KEY.pem]
-// It prints its port on loopback, and ends when its standard input does.
+// It prints its port on loopback, and ends when its standard input does. Given FLOOR_PORT, it listens there on every
+// address until it is killed.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <libdeflate.h>
@@ -161,10 +162,12 @@ static SSL_CTX *load_tls(const char *cert_file, const char *key_file) {
     return tls;
 }
 
-static int listen_on_any_port(void) {
-    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+static int listen_on(int port) {
+    struct sockaddr_in address = {
+        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(port ? INADDR_ANY : INADDR_LOOPBACK)}};
     socklen_t size = sizeof address;
     int listener = socket(AF_INET, SOCK_STREAM, 0), on = 1;
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
     setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     setsockopt(listener, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
     require(!bind(listener, (struct sockaddr *)&address, size) && !listen(listener, 4096) &&
@@ -186,14 +189,17 @@ int main(int argc, char **argv) {
     signal(SIGPIPE, SIG_IGN);
 
     pthread_t thread;
-    pthread_create(&thread, NULL, exit_with_input, NULL);
+    const char *port = getenv("FLOOR_PORT");
+    if (!port) {
+        pthread_create(&thread, NULL, exit_with_input, NULL);
+    }
     struct worker *workers = calloc(threads, sizeof *workers);
     for (int i = 0; i < threads; i++) {
         workers[i].epoll = epoll_create1(0);
         workers[i].inflater = libdeflate_alloc_decompressor();
         pthread_create(&thread, NULL, work, &workers[i]);
     }
-    for (int listener = listen_on_any_port(), next = 0;; next = (next + 1) % threads) {
+    for (int listener = listen_on(port ? atoi(port) : 0), next = 0;; next = (next + 1) % threads) {
         struct connection *connection = calloc(1, sizeof *connection);
         connection->fd = accept4(listener, NULL, NULL, SOCK_NONBLOCK);
         require(connection->fd >= 0, "accept a connection");
