@@ -8,11 +8,7 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 final class RatisSettings {
     private static final Map<String, String> VALUES = Map.ofEntries(
             // Replicas are up to 150 ms apart, so many appends must be in flight.
-            Map.entry("raft.grpc.server.leader.outstanding.appends.max", "128"),
             Map.entry("raft.grpc.flow.control.window", "32MB"),
-            // Heartbeats wait while an append is being sent, so one must not take long.
-            Map.entry("raft.server.log.appender.buffer.element-limit", "16"),
-            Map.entry("raft.server.log.appender.wait-time.min", "5ms"),
             Map.entry("raft.server.rpc.timeout.min", "600ms"),
             Map.entry("raft.server.rpc.timeout.max", "900ms"),
             // The default doubles the entries to record the commit index, a guard that the gate makes needless.
@@ -23,12 +19,11 @@ final class RatisSettings {
             Map.entry("raft.server.log.corruption.policy", "WARN_AND_RETURN"),
             // By default a process that was frozen for a minute shuts Raft down.
             Map.entry("raft.server.close.threshold", "3650d"),
-            // By default a follower that returns waits 5 s for entries, and a deposed leader sits out for 10 s.
-            Map.entry("raft.server.log.appender.retry.policy", "10ms,3, 200ms,2000000000"),
+            // By default a deposed leader sits out for 10 s.
             Map.entry("raft.server.leaderelection.leader.step-down.wait-time", "2s"),
             Map.entry("raft.server.read.option", "LINEARIZABLE"),
             Map.entry("raft.server.read.timeout", "5s"),
-            // Each snapshot chunk must cross a slow link well within the request time-out.
+            // A follower is locked while it writes a chunk.
             Map.entry("raft.server.log.appender.snapshot.chunk.size.max", "1MB"),
             Map.entry("raft.server.log.appender.buffer.byte-limit", (ReplicatedLog.MAX_ENTRY_BYTES + 4096) + "B"),
             Map.entry("raft.server.log.write.buffer.size", (ReplicatedLog.MAX_ENTRY_BYTES + 8192) + "B"),
@@ -37,10 +32,10 @@ final class RatisSettings {
             // A new member is admitted only when it is close behind, and has time to take a snapshot first.
             Map.entry("raft.server.staging.catchup.gap", "200"),
             Map.entry("raft.server.staging.timeout", "300s"),
-            // By default each group of event loops has two threads a core. The server uses that of RaftPort.
+            // The transport brings its own thread.
             Map.entry("raft.grpc.server.boss-group.size", "0"),
             Map.entry("raft.grpc.server.worker-group.size", "0"),
-            Map.entry("raft.grpc.client.worker-group.size", "2"));
+            Map.entry("raft.grpc.client.worker-group.size", "0"));
 
     private RatisSettings() {}
 

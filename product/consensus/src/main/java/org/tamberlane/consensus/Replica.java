@@ -1,5 +1,6 @@
 package org.tamberlane.consensus;
 
+import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ public final class Replica<R> implements Closeable {
     /** Past the start of a log, so that a leader sends the seed to a replica that comes with an empty disk. */
     private static final long SEED_INDEX = 1_000;
 
-    private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
+    private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
@@ -90,7 +91,7 @@ public final class Replica<R> implements Closeable {
         settings.members().keySet().stream()
                 .filter(member -> !member.equals(settings.name()))
                 .forEach(peer -> probersByPeer.put(peer, transport.probe(peer)));
-        watch = Thread.startVirtualThread(this::watchRaft);
+        watch = Thread.ofPlatform().name("raft-watch").daemon().start(this::watchRaft);
     }
 
     /** Declares that this replica's empty logs are a new cluster's. Without that, a replica only ever joins one. */
@@ -115,12 +116,17 @@ public final class Replica<R> implements Closeable {
         return logs.get(shard);
     }
 
-    /** The other replicas that answered when last asked, which is at most a few seconds ago. */
+    /** The other replicas that answered when last asked, and have not been {@link #doubt}ed since. */
     public List<String> reachablePeers() {
         return probersByPeer.entrySet().stream()
                 .filter(peer -> peer.getValue().isReachable())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** There is a sign that a peer is lost, such as a broken link. */
+    public void doubt(String peer) {
+        Optional.ofNullable(probersByPeer.get(peer)).ifPresent(Prober::doubt);
     }
 
     @Override

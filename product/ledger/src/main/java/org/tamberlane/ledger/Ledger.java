@@ -71,6 +71,7 @@ public final class Ledger implements Service {
             states.add(new ShardBooks(shard, node.fleet().shards(), winLog, history));
         }
         replica = new Replica<>(replicaSettings(node, snapshotEveryBytes), states, onFailure);
+        peers.onDisconnect(replica::doubt);
         Inbound inbound = new Inbound(
                 (peer, message) -> endpoints.get(message.shard()).receive(peer, message),
                 suspicion -> watches.get(suspicion.shard()).hear(suspicion.body()),

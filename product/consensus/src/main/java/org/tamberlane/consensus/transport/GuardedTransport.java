@@ -1,5 +1,13 @@
 package org.tamberlane.consensus.transport;
 
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.util.NettyUtils;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -14,8 +22,6 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -36,18 +42,23 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.ReplicaSettings;
 
 /**
- * Ratis's gRPC transport with mutual TLS, and a {@link ShardGuard} on the way in and out. Peers are dialled at the
+ * Ratis's gRPC protocol with mutual TLS on one Raft thread, and a {@link ShardGuard} on the way in and out. Peers are dialled at the
  * addresses in this replica's settings, not those in the log. Ratis's own client and admin calls are refused.
  */
 public final class GuardedTransport implements ServerFactory, AutoCloseable {
     private final ReplicaSettings settings;
     private final Map<RaftGroupId, ShardGuard> guardsByGroup = new ConcurrentHashMap<>();
     private final Parameters parameters = new Parameters();
-    private final RaftPort port = new RaftPort();
-    private @Nullable GrpcServicesImpl grpc;
+    private final Map<RaftPeerId, Peer> peersById = new ConcurrentHashMap<>();
+    private final EventLoopGroup loop = NettyUtils.newEventLoopGroup("raft", 1, true);
+    private final GrpcTlsConfig tls;
+    private final SslContext clientTls;
 
     public GuardedTransport(ReplicaSettings settings) {
         this.settings = settings;
+        this.tls = new GrpcTlsConfig(settings.tls().keys(), settings.tls().peers(), true);
+        this.clientTls = GrpcUtil.buildSslContextForClient(tls);
+        settings.members().forEach((name, address) -> addPeer(RaftPeerId.valueOf(name), address));
     }
 
     /** Lets in messages for a shard, once Ratis has read its disk. */
@@ -58,16 +69,15 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     /** Selects this transport, and returns the parameters to build the server with. */
     public Parameters install(RaftProperties properties) {
         RaftConfigKeys.Rpc.setType(properties, getRpcType());
-        ReplicaSettings.Tls tls = settings.tls();
-        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.peers(), true));
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, port);
+        GrpcConfigKeys.TLS.setConf(parameters, tls);
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, new RaftPort(loop));
         parameters.put(getRpcType().name(), this, GuardedTransport.class);
         return parameters;
     }
 
     /** Starts asking one peer for its testimony. */
     public Prober probe(String peer) {
-        return new Prober(settings.name(), peer, guardsByGroup.values(), grpc());
+        return new Prober(settings.name(), peer, guardsByGroup.values(), peer(RaftPeerId.valueOf(peer)));
     }
 
     @Override
@@ -77,34 +87,21 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        Pipeline pipeline = new Pipeline();
-        LeaderState watched = intercept(LeaderState.class, (method, arguments) -> {
-            if (arguments.length == 2 && arguments[1] instanceof AppendEntriesReplyProto reply) {
-                pipeline.onHeard();
-                if (!reply.getIsHearbeat()) {
-                    pipeline.onAnswered(reply.getServerReply().getCallId(), System.nanoTime());
-                }
-            }
-            return method.invoke(leader, arguments);
-        });
-        return new RewindingAppender(server, watched, follower, pipeline);
+        return new Appender(server, leader, follower, peer(follower.getId()), loop.next());
     }
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
         RaftServer inbound = intercept(RaftServer.class, (method, arguments) -> receive(server, method, arguments));
-        grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(inbound);
-        return intercept(RaftServerRpc.class, this::send);
+        RaftServerRpc listener = new GrpcFactory(parameters).newRaftServerRpc(inbound);
+        return intercept(RaftServerRpc.class, (method, arguments) -> send(listener, method, arguments));
     }
 
     /** After the server. */
     @Override
     public void close() {
-        port.close();
-    }
-
-    GrpcServicesImpl grpc() {
-        return Objects.requireNonNull(grpc);
+        peersById.values().forEach(Peer::close);
+        loop.shutdownGracefully(50, 1_000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     private @Nullable Object receive(RaftServer server, Method method, Object[] arguments) throws Exception {
@@ -122,21 +119,35 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
         };
     }
 
-    private @Nullable Object send(Method method, Object[] arguments) throws Exception {
-        return switch (arguments.length == 1 ? arguments[0] : method) {
+    private @Nullable Object send(RaftServerRpc listener, Method method, Object[] arguments) throws Exception {
+        return switch (arguments.length == 1 ? arguments[0] : method.getName()) {
             case RequestVoteRequestProto request ->
-                guard(request.getServerRequest()).askForVote(request, grpc());
-            case Collection<?> peers ->
-                method.invoke(
-                        grpc(),
-                        peers.stream().map(peer -> routed((RaftPeer) peer)).toList());
-            default -> method.invoke(grpc(), arguments);
+                guard(request.getServerRequest()).askForVote(request, addressee(request.getServerRequest()));
+            case StartLeaderElectionRequestProto request ->
+                addressee(request.getServerRequest()).call().startLeaderElection(request);
+            case ReadIndexRequestProto request ->
+                addressee(request.getServerRequest()).readIndex(request);
+            case String name
+            when name.equals("async") ->
+                intercept(RaftServerAsynchronousProtocol.class, (called, given) -> send(listener, called, given));
+            case Collection<?> peers -> {
+                peers.stream().map(RaftPeer.class::cast).forEach(peer -> addPeer(peer.getId(), peer.getAddress()));
+                yield null;
+            }
+            default -> method.invoke(listener, arguments);
         };
     }
 
-    private RaftPeer routed(RaftPeer peer) {
-        String address = settings.members().getOrDefault(peer.getId().toString(), peer.getAddress());
-        return RaftPeer.newBuilder(peer).setAddress(address).build();
+    private void addPeer(RaftPeerId id, String address) {
+        peersById.computeIfAbsent(id, _ -> new Peer(address, clientTls, loop));
+    }
+
+    private Peer addressee(RaftRpcRequestProto request) {
+        return peer(RaftPeerId.valueOf(request.getReplyId()));
+    }
+
+    private Peer peer(RaftPeerId id) {
+        return Objects.requireNonNull(peersById.get(id), id::toString);
     }
 
     private ShardGuard guard(RaftRpcRequestProto request) throws IOException {

@@ -1,5 +1,6 @@
 package org.tamberlane.consensus.transport;
 
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -69,6 +70,13 @@ final class Messages {
                 .setTerm(term)
                 .setMatchIndex(Position.EMPTY.index())
                 .setIsHearbeat(request.getEntriesCount() == 0)
+                .build();
+    }
+
+    static AppendEntriesRequestProto blankAppend(RaftGroupMemberId leader, RaftPeerId follower, long term) {
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request(leader.getPeerId(), follower, leader.getGroupId()))
+                .setLeaderTerm(term)
                 .build();
     }
 

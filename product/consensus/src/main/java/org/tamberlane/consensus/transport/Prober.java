@@ -1,11 +1,12 @@
 package org.tamberlane.consensus.transport;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -18,35 +19,42 @@ import org.tamberlane.consensus.gate.Poll;
 
 /**
  * Asks one peer for its testimony, on a thread of its own. It goes on after the gates open: an election must find the
- * connection made, and gRPC alone would wait up to two minutes to redial a peer that had been away.
+ * connection made.
  */
 public final class Prober implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
     private static final Duration WHILE_POLLING = Duration.ofMillis(150);
     private static final Duration WHILE_UNREACHABLE = Duration.ofMillis(500);
-    private static final Duration AT_REST = Duration.ofSeconds(2);
+    private static final Duration AT_REST = Duration.ofSeconds(10);
     private static final int TIMEOUTS_BEFORE_REDIAL = 2;
 
     private final RaftPeerId self;
     private final RaftPeerId peer;
     private final Collection<ShardGuard> guards;
-    private final GrpcServicesImpl grpc;
+    private final Peer connections;
+    private final Semaphore doubts = new Semaphore(0);
     private final Thread thread;
     private final Set<Class<?>> loggedCauses = new HashSet<>();
     private int timeouts;
     private volatile boolean reachable;
     private volatile boolean closed;
 
-    Prober(String self, String peer, Collection<ShardGuard> guards, GrpcServicesImpl grpc) {
+    Prober(String self, String peer, Collection<ShardGuard> guards, Peer connections) {
         this.self = RaftPeerId.valueOf(self);
         this.peer = RaftPeerId.valueOf(peer);
         this.guards = guards;
-        this.grpc = grpc;
+        this.connections = connections;
         this.thread = Thread.ofPlatform().name("probe-" + peer).daemon().start(this::run);
     }
 
     public boolean isReachable() {
         return reachable;
+    }
+
+    /** Asks at once, and takes the peer for unreachable until it answers. */
+    public void doubt() {
+        reachable = false;
+        doubts.release();
     }
 
     @Override
@@ -59,7 +67,8 @@ public final class Prober implements AutoCloseable {
         try {
             while (!closed) {
                 probeShards();
-                Thread.sleep(pause());
+                var _ = doubts.tryAcquire(pause().toMillis(), TimeUnit.MILLISECONDS);
+                doubts.drainPermits();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -79,6 +88,7 @@ public final class Prober implements AutoCloseable {
             for (ShardGuard guard : guards) {
                 probe(guard);
             }
+            connections.prepareToLead();
             timeouts = 0;
             reachable = true;
             loggedCauses.clear();
@@ -91,7 +101,7 @@ public final class Prober implements AutoCloseable {
             boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
             if (!closed && (!timedOut || ++timeouts >= TIMEOUTS_BEFORE_REDIAL)) {
                 timeouts = 0;
-                grpc.getProxies().resetProxy(peer);
+                connections.redial();
             }
         }
     }
@@ -99,7 +109,7 @@ public final class Prober implements AutoCloseable {
     private void probe(ShardGuard guard) throws IOException {
         Poll.Question question = guard.question();
         RequestVoteReplyProto answer =
-                grpc.requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
+                connections.call().requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
         if (answer.getServerReply().getSuccess()) {
             guard.poll().hear(peer.toString(), question, Messages.testimony(answer));
         }

@@ -1,5 +1,12 @@
 package org.tamberlane.consensus.transport;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.Executor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallExecutorSupplier;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import java.net.SocketAddress;
 import java.util.EnumSet;
 import java.util.Map;
@@ -19,26 +26,42 @@ import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.epoll.Epoll;
 import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
-import org.apache.ratis.util.NettyUtils;
 import org.tamberlane.node.port.ConnectionLimit;
 
-/** Holds the connections to gRPC's port to a {@link ConnectionLimit}. A replica's certificate is their key. */
+/**
+ * Sets up gRPC's server. Appends are taken on the Raft thread, and connections are held to a {@link ConnectionLimit}, for
+ * which a replica's certificate is the key.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class RaftPort implements GrpcServices.Customizer, AutoCloseable {
+final class RaftPort implements GrpcServices.Customizer {
     /** A peer that redialled during a partition leaves a connection behind, which must not keep its place for hours. */
     private static final long PING_SECONDS = 30;
 
     private final ConnectionLimit limit = ConnectionLimit.ofFiles(1.0 / 16, 512);
     private final Map<SocketAddress, ConnectionLimit.Place> placesByPeer = new ConcurrentHashMap<>();
 
+    private final EventLoopGroup loop;
+
     /** One thread accepts and closes, so that it can't get ahead of itself. */
-    private final EventLoopGroup loop = NettyUtils.newEventLoopGroup("raft", 1, true);
+    RaftPort(EventLoopGroup loop) {
+        this.loop = loop;
+    }
 
     @Override
     public NettyServerBuilder customize(NettyServerBuilder builder, EnumSet<GrpcServices.Type> types) {
         return builder.channelFactory(this::newListener)
                 .bossEventLoopGroup(loop)
                 .workerEventLoopGroup(loop)
+                .callExecutor(new ServerCallExecutorSupplier() {
+                    /** Other calls may wait for the disk, so they stay in gRPC's pool. */
+                    @Override
+                    public <Q, A> @Nullable Executor getExecutor(ServerCall<Q, A> call, Metadata headers) {
+                        String appends = RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName();
+                        return call.getMethodDescriptor().getFullMethodName().equals(appends)
+                                ? MoreExecutors.directExecutor()
+                                : null;
+                    }
+                })
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .addTransportFilter(new ServerTransportFilter() {
                     @Override
@@ -50,11 +73,6 @@ final class RaftPort implements GrpcServices.Customizer, AutoCloseable {
                         return attributes;
                     }
                 });
-    }
-
-    @Override
-    public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     private ServerChannel newListener() {

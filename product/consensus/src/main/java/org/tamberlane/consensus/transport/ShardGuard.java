@@ -18,7 +18,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +139,25 @@ public final class ShardGuard {
         return reply;
     }
 
+    /** Called on the Raft thread. Heartbeats leave it, since they also come while a snapshot keeps the shard locked. */
     CompletableFuture<AppendEntriesReplyProto> onAppend(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        if (request.getEntriesCount() > 0) {
+            return append(request, server);
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(
+                        _ -> {
+                            try {
+                                return append(request, server);
+                            } catch (IOException e) {
+                                return CompletableFuture.failedFuture(e);
+                            }
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer server)
             throws IOException {
         requireFloor();
         Shunned refused = shunned;
@@ -182,7 +199,7 @@ public final class ShardGuard {
         return server.startLeaderElection(request);
     }
 
-    RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerRpc peers) throws IOException {
+    RequestVoteReplyProto askForVote(RequestVoteRequestProto request, Peer peer) throws IOException {
         RequestVoteReplyProto refusal = Messages.refusal(request, gate.fenceTerm());
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         // A candidate votes for itself, so it is held to the voter's rule too.
@@ -190,11 +207,11 @@ public final class ShardGuard {
             return refusal;
         }
         if (request.getPreVote()) {
-            return peers.requestVote(request);
+            return peer.call().requestVote(request);
         }
         candidacy.ask(electionTerm, System.nanoTime());
         folder.syncLogNames();
-        RequestVoteReplyProto reply = peers.requestVote(request);
+        RequestVoteReplyProto reply = peer.call().requestVote(request);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 

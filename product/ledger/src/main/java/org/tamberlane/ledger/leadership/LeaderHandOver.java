@@ -21,6 +21,7 @@ public final class LeaderHandOver {
     private static final Duration SLOW_WRITE = Duration.ofMillis(150);
 
     private static final int SLOW_WRITES_IN_A_ROW = 4;
+    private static final Duration WHILE_FOLLOWING = Duration.ofSeconds(1);
     private static final Duration REST = Duration.ofSeconds(10);
 
     private final Node<LedgerConfig> node;
@@ -34,7 +35,7 @@ public final class LeaderHandOver {
         this.shard = shard;
         this.log = replica.log(shard);
         this.replica = replica;
-        this.diskWatch = Thread.startVirtualThread(this::watchDisk);
+        this.diskWatch = Thread.ofPlatform().name("disk-watch-" + shard).daemon().start(this::watchDisk);
     }
 
     /** Does nothing unless this node leads the shard. */
@@ -78,7 +79,7 @@ public final class LeaderHandOver {
         try {
             for (int slowWrites = 0; ; ) {
                 long writtenElsewhere = log.durableElsewhereIndex();
-                Thread.sleep(SLOW_WRITE);
+                Thread.sleep(log.electedTerm().isPresent() ? SLOW_WRITE : WHILE_FOLLOWING);
                 slowWrites = log.durableIndex() < writtenElsewhere ? slowWrites + 1 : 0;
                 if (slowWrites >= SLOW_WRITES_IN_A_ROW) {
                     LOG.warn("The disk is too slow to lead shard {}", shard);

@@ -61,7 +61,7 @@ public final class LeaderWatch {
         this.log = log;
         this.peers = peers;
         log.onNewLeader(() -> newLeaderNanos = System.nanoTime());
-        peers.onDisconnect(brokenLinks::release);
+        peers.onDisconnect(_ -> brokenLinks.release());
         this.thread = Thread.ofPlatform().name("leader-watch-" + shard).daemon().start(this::watch);
     }
 

@@ -33,7 +33,7 @@ public final class PreferredLeader {
     public PreferredLeader(Node<LedgerConfig> node, HostedShard shard) {
         this.node = node;
         this.shard = shard;
-        this.thread = Thread.startVirtualThread(this::watch);
+        this.thread = Thread.ofPlatform().name("preferred-leader").daemon().start(this::watch);
     }
 
     /** The node that should lead in this leader's place, if any. Shards are dealt out to the home region's nodes. */

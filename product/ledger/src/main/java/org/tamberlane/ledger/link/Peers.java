@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.link;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import org.tamberlane.node.link.LinkListener;
 public final class Peers {
     private final Map<String, Link> linksByName = new ConcurrentHashMap<>();
     private final Map<Long, Waiting> waitingById = new ConcurrentHashMap<>();
-    private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private volatile BiConsumer<String, Message> onMessage = (_, _) -> {};
     private final AtomicLong lastId = new AtomicLong();
 
@@ -38,8 +39,8 @@ public final class Peers {
         }
     }
 
-    /** Hears of each link that breaks, on the links' thread. */
-    public void onDisconnect(Runnable listener) {
+    /** Hears the name of each peer whose link breaks, on the links' thread. */
+    public void onDisconnect(Consumer<String> listener) {
         disconnectListeners.add(listener);
     }
 
@@ -138,7 +139,7 @@ public final class Peers {
         @Override
         public void closed(Link link) {
             linksByName.remove(peer, link);
-            disconnectListeners.forEach(Runnable::run);
+            disconnectListeners.forEach(listener -> listener.accept(peer));
             waitingById.values().stream()
                     .filter(waiting -> waiting.link().equals(link))
                     .forEach(waiting -> waiting.answer()

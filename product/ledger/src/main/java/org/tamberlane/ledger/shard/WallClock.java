@@ -26,7 +26,7 @@ public final class WallClock {
 
     public WallClock(String self, Supplier<BooksSettings> settings, HostedShard shard) {
         shard.log().onNewLeader(newLeaders::release);
-        thread = Thread.startVirtualThread(() -> {
+        thread = Thread.ofPlatform().name("wall-clock").daemon().start(() -> {
             try {
                 while (true) {
                     var _ = newLeaders.tryAcquire(report(self, settings.get(), shard), TimeUnit.MILLISECONDS);

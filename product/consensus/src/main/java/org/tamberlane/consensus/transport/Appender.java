@@ -1,0 +1,368 @@
+package org.tamberlane.consensus.transport;
+
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.util.LifeCycle;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.Channel;
+import org.apache.ratis.thirdparty.io.grpc.ClientCall;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.ReplicatedLog;
+
+/**
+ * Sends a leader's log to one follower. Ratis decides what is committed, and this only tells it what the follower has.
+ * Every appender runs on the Raft thread, so an entry wakes that once and each answer wakes it once. Only reading old
+ * entries and sending a snapshot take another thread. Unlike Ratis's own, it goes back for a follower that has lost
+ * entries that it once acknowledged.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Appender extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
+    private static final int MOST_ENTRIES_AT_ONCE = 16;
+    private static final int MOST_APPENDS_UNANSWERED = 128;
+
+    /** With the largest append, less than a follower queues for its disk, so that its Raft thread never waits. */
+    private static final int MOST_BYTES_UNANSWERED = 32 << 20;
+
+    /** This near its end, the log is in memory. */
+    private static final int FRESH_ENTRIES = 2;
+
+    private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private record Sent(long firstIndex, int bytes, long nanos) {}
+
+    private final Peer peer;
+    private final ScheduledExecutorService thread;
+    private final FollowerInfo follower;
+    private final AppendEntriesRequestProto blank;
+    private final AtomicLong nextCallId = new AtomicLong();
+    private final Heartbeats heartbeats = new Heartbeats(System.nanoTime());
+    private final Deque<Sent> unanswered = new ArrayDeque<>();
+    private volatile boolean started;
+    private volatile boolean stopped;
+    private volatile boolean heartbeatIsWanted;
+    private long unansweredBytes;
+    private @Nullable Streams streams;
+    private Future<?> timer = CompletableFuture.completedFuture(null);
+    private long retryNanos = System.nanoTime();
+    private boolean isBusyElsewhere;
+
+    /** After a failure only heartbeats go out until one is answered, and after a refusal one append at a time. */
+    private int mostAppends = 1;
+
+    Appender(
+            RaftServer.Division server,
+            LeaderState leader,
+            FollowerInfo follower,
+            Peer peer,
+            ScheduledExecutorService thread) {
+        super(server, leader, follower);
+        this.follower = follower;
+        this.peer = peer;
+        this.thread = thread;
+        this.blank = Messages.blankAppend(
+                server.getMemberId(), follower.getId(), server.getInfo().getCurrentTerm());
+    }
+
+    @Override
+    public void start() {
+        started = true;
+        thread.execute(this::run);
+    }
+
+    @Override
+    public boolean isRunning() {
+        return started && !stopped && getServer().getInfo().getCurrentTerm() == blank.getLeaderTerm();
+    }
+
+    /** Ratis waits for this while it holds a lock that the Raft thread may want, so it must not wait for that thread. */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        stopped = true;
+        thread.execute(this::closeStreams);
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public long getCallId() {
+        return nextCallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Comparator.naturalOrder();
+    }
+
+    @Override
+    public void triggerHeartbeat() {
+        if (!heartbeatIsWanted) {
+            heartbeatIsWanted = true;
+            thread.execute(this::run);
+        }
+    }
+
+    @Override
+    public void notifyLogAppender() {
+        if (hasAppendEntries()) {
+            thread.execute(this::run);
+        }
+    }
+
+    /** Sends whatever is due, and returns. */
+    @Override
+    public void run() {
+        timer.cancel(false);
+        if (!isRunning()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        try {
+            if (nowNanos - retryNanos >= 0) {
+                sendEntries(nowNanos);
+                if (heartbeatWaitNanos(nowNanos) <= 0) {
+                    sendHeartbeat();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+        long waitNanos = Math.max(retryNanos - nowNanos, heartbeatWaitNanos(nowNanos));
+        timer = thread.schedule(this::run, waitNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private long heartbeatWaitNanos(long nowNanos) {
+        long ageNanos = unanswered.isEmpty() ? 0 : nowNanos - unanswered.getFirst().nanos;
+        return heartbeats.waitNanos(heartbeatIsWanted, ageNanos, nowNanos);
+    }
+
+    private void sendEntries(long nowNanos) throws IOException {
+        while (isRunning()
+                && !isBusyElsewhere
+                && unanswered.size() < mostAppends
+                && unansweredBytes < MOST_BYTES_UNANSWERED
+                && !heartbeats.isUnheard(nowNanos)) {
+            long next = follower.getNextIndex();
+            long behind = getRaftLog().getNextIndex() - next;
+            SnapshotInfo snapshot = shouldInstallSnapshot();
+            if (snapshot != null) {
+                sendSnapshot(snapshot);
+            } else if (behind > FRESH_ENTRIES) {
+                elsewhere(() -> readFrom(next), this::send);
+            } else if (behind > 0) {
+                send(readFrom(next));
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void sendSnapshot(SnapshotInfo snapshot) {
+        LOG.info("Sending {} a snapshot up to entry {}", follower.getId(), snapshot.getIndex());
+        Callable<Long> sending = () -> {
+            SnapshotSender.send(snapshot, this, peer);
+            return snapshot.getIndex();
+        };
+        elsewhere(sending, index -> {
+            follower.setSnapshotIndex(index);
+            follower.setAttemptedToInstallSnapshot();
+        });
+    }
+
+    private AppendEntriesRequestProto.Builder readFrom(long first) throws IOException {
+        RaftLog log = getRaftLog();
+        TermIndex previous = getPrevious(first);
+        AppendEntriesRequestProto.Builder append = following(previous);
+        long bytes = 0;
+        for (long index = first, end = Math.min(log.getNextIndex(), first + MOST_ENTRIES_AT_ONCE); index < end; ) {
+            LogEntryProto entry = log.get(index++);
+            bytes += entry == null ? 0 : entry.getSerializedSize();
+            if (entry == null || (bytes > ReplicatedLog.MAX_ENTRY_BYTES && append.getEntriesCount() > 0)) {
+                break;
+            }
+            append.addEntries(entry);
+        }
+        if (append.getEntriesCount() == 0 || (previous == null && first > 0)) {
+            throw new IOException("the log no longer goes back to entry " + first);
+        }
+        return append;
+    }
+
+    /** It names an entry that the follower is known to have, since it may arrive before those on their way. */
+    private void sendHeartbeat() {
+        heartbeatIsWanted = false;
+        long matched = follower.getMatchIndex();
+        send(following(matched < 0 || isBusyElsewhere ? null : getPrevious(matched + 1)));
+    }
+
+    private AppendEntriesRequestProto.Builder following(@Nullable TermIndex previous) {
+        return previous == null ? blank.toBuilder() : blank.toBuilder().setPreviousLog(previous.toProto());
+    }
+
+    private void send(AppendEntriesRequestProto.Builder append) {
+        AppendEntriesRequestProto request = append.setServerRequest(
+                        blank.getServerRequest().toBuilder().setCallId(nextCallId.getAndIncrement()))
+                .setLeaderCommit(getRaftLog().getLastCommittedIndex())
+                .setInitializing(getLeaderState().isFollowerBootstrapping(follower))
+                .build();
+        // Only now, since what was read after the term ended may be another leader's.
+        if (!isRunning()) {
+            return;
+        }
+        if (streams == null) {
+            streams = new Streams();
+        }
+        long nowNanos = System.nanoTime();
+        List<LogEntryProto> entries = request.getEntriesList();
+        heartbeats.onSent(entries.isEmpty(), nowNanos);
+        if (!entries.isEmpty()) {
+            unanswered.add(new Sent(entries.getFirst().getIndex(), request.getSerializedSize(), nowNanos));
+            unansweredBytes += request.getSerializedSize();
+            follower.setNextIndex(entries.getLast().getIndex() + 1);
+        }
+        (entries.isEmpty() ? streams.beats : streams.entries).sendMessage(Messages.committingOnlyWhatMatches(request));
+    }
+
+    private void hear(AppendEntriesReplyProto reply) {
+        heartbeats.onHeard();
+        follower.updateLastRpcResponseTime();
+        long firstIndex = reply.getIsHearbeat() ? RaftLog.INVALID_LOG_INDEX : unanswered.getFirst().firstIndex;
+        switch (reply.getResult()) {
+            case SUCCESS -> accept(reply);
+            case INCONSISTENCY -> goBack(firstIndex, reply.getNextIndex());
+            case NOT_LEADER, UNRECOGNIZED -> {
+                onFollowerTerm(reply.getTerm());
+                fail(new IOException("it is in term " + reply.getTerm()));
+            }
+        }
+        getLeaderState().onAppendEntriesReply(this, reply);
+    }
+
+    private void accept(AppendEntriesReplyProto reply) {
+        mostAppends = Math.max(mostAppends, reply.getIsHearbeat() ? 1 : MOST_APPENDS_UNANSWERED);
+        if (!reply.getIsHearbeat()) {
+            unansweredBytes -= unanswered.remove().bytes;
+            follower.updateMatchIndex(reply.getMatchIndex());
+        }
+        long matched = follower.getMatchIndex();
+        // This wakes a thread, which has nothing to do unless it can commit, hand over or admit a member.
+        if (getLeaderState().isFollowerBootstrapping(follower)
+                || (!reply.getIsHearbeat()
+                        && (matched > getRaftLog().getLastCommittedIndex() || matched + 1 == getRaftLog().getNextIndex()))) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+    }
+
+    private void goBack(long refusedIndex, long wantedIndex) {
+        closeStreams();
+        mostAppends = 1;
+        if (wantedIndex <= follower.getMatchIndex()) {
+            // The only public way to lower the match index. Nothing is known to match: an old disk may also diverge.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+        follower.setNextIndex(Math.min(
+                getNextIndexForInconsistency(refusedIndex, wantedIndex), getRaftLog().getNextIndex()));
+    }
+
+    private void fail(Throwable cause) {
+        LOG.debug("Could not append to {}", follower.getId(), cause);
+        closeStreams();
+        mostAppends = 0;
+        retryNanos = System.nanoTime() + RETRY_NANOS;
+    }
+
+    /** Drops the appends on their way, and their answers. A follower would refuse each, and be sent it again. */
+    private void closeStreams() {
+        Streams closing = streams;
+        streams = null;
+        if (closing != null) {
+            closing.entries.cancel("starting afresh", null);
+            closing.beats.cancel("starting afresh", null);
+        }
+        if (!unanswered.isEmpty()) {
+            follower.setNextIndex(unanswered.getFirst().firstIndex);
+        }
+        unanswered.clear();
+        unansweredBytes = 0;
+    }
+
+    /** Sends no entries until the work is done. Entries that it has read are dropped if the follower's place has moved. */
+    private <T> void elsewhere(Callable<T> work, Consumer<T> then) {
+        long next = follower.getNextIndex();
+        isBusyElsewhere = true;
+        var task = new FutureTask<>(work);
+        Thread.startVirtualThread(() -> {
+            task.run();
+            thread.execute(() -> {
+                isBusyElsewhere = false;
+                if (task.state() != Future.State.SUCCESS) {
+                    fail(task.exceptionNow());
+                } else if (isRunning() && follower.getNextIndex() == next) {
+                    then.accept(task.resultNow());
+                }
+                run();
+            });
+        });
+    }
+
+    /** One call for entries and one for heartbeats, which end together. */
+    private final class Streams {
+        final ClientCall<AppendEntriesRequestProto, AppendEntriesReplyProto> entries = open(peer.main());
+        final ClientCall<AppendEntriesRequestProto, AppendEntriesReplyProto> beats = open(peer.heartbeats());
+
+        private ClientCall<AppendEntriesRequestProto, AppendEntriesReplyProto> open(Channel channel) {
+            var call = channel.newCall(RaftServerProtocolServiceGrpc.getAppendEntriesMethod(), CallOptions.DEFAULT);
+            call.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onMessage(AppendEntriesReplyProto reply) {
+                            step(() -> hear(reply));
+                        }
+
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            step(() -> fail(status.asException()));
+                        }
+                    },
+                    new Metadata());
+            call.request(Integer.MAX_VALUE);
+            return call;
+        }
+
+        /** Queued even on the Raft thread, since gRPC may call back from within one of the appender's own calls. */
+        private void step(Runnable step) {
+            thread.execute(() -> {
+                if (equals(streams) && isRunning()) {
+                    step.run();
+                    run();
+                }
+            });
+        }
+    }
+}

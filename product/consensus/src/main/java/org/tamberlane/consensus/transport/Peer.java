@@ -1,0 +1,86 @@
+package org.tamberlane.consensus.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceBlockingStub;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ListenableFuture;
+import org.apache.ratis.thirdparty.io.grpc.Channel;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
+import org.apache.ratis.util.NettyUtils;
+
+/** The connections to another replica, whose answers arrive on the Raft thread. Safe for any thread. */
+final class Peer {
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+
+    private final NettyChannelBuilder dialling;
+    private volatile ManagedChannel main;
+
+    /** Heartbeats have a connection of their own, so that they wait behind no large entry. */
+    private volatile ManagedChannel heartbeats;
+
+    private boolean closed;
+
+    Peer(String address, SslContext tls, EventLoopGroup loop) {
+        dialling = NettyChannelBuilder.forTarget(address)
+                .proxyDetector(_ -> null)
+                .sslContext(tls)
+                .channelType(NettyUtils.getSocketChannelClass(loop))
+                .eventLoopGroup(loop)
+                .directExecutor()
+                .disableRetry()
+                // A fixed window, or gRPC would ping the peer after each answer to size it.
+                .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW);
+        main = dialling.build();
+        heartbeats = dialling.build();
+    }
+
+    Channel main() {
+        return main;
+    }
+
+    Channel heartbeats() {
+        return heartbeats;
+    }
+
+    /** For one call, which blocks. */
+    RaftServerProtocolServiceBlockingStub call() {
+        return RaftServerProtocolServiceGrpc.newBlockingStub(main)
+                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    CompletableFuture<ReadIndexReplyProto> readIndex(ReadIndexRequestProto request) {
+        ListenableFuture<ReadIndexReplyProto> answer = RaftServerProtocolServiceGrpc.newFutureStub(main)
+                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                .readIndex(request);
+        var done = new CompletableFuture<Void>();
+        answer.addListener(() -> done.complete(null), Runnable::run);
+        return done.thenApply(_ -> answer.resultNow());
+    }
+
+    /** Opens the heartbeats' connection ahead of an election, which should not wait for it. */
+    void prepareToLead() {
+        var _ = heartbeats.getState(true);
+    }
+
+    /** Fails every call. Left alone, gRPC would wait up to two minutes to dial a peer that had been away. */
+    synchronized void redial() {
+        main.shutdownNow();
+        heartbeats.shutdownNow();
+        if (!closed) {
+            main = dialling.build();
+            heartbeats = dialling.build();
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        redial();
+    }
+}
