@@ -1,5 +1,6 @@
 package org.tamberlane.broker;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -9,9 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -31,10 +30,12 @@ import org.tamberlane.status.StatusFrame;
 final class BrokerService implements Service {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerService.class);
 
-    /** A wake-up costs more than a tick, so a tick follows any message that comes after this long. */
-    private static final long SHORTEST_TICK_NANOS = MILLISECONDS.toNanos(15);
+    /** Each turn takes what has arrived on all links, and then ticks. */
+    private static final Duration TURN = Duration.ofMillis(25);
 
-    private static final long LONGEST_TICK_MILLIS = 35;
+    /** Less than a turn, so that none goes without a tick. */
+    private static final long TICK_MILLIS = 18;
+
     private static final long DRAIN_LIMIT_MILLIS = 10_000;
 
     private final Node<BrokerConfig> node;
@@ -44,8 +45,6 @@ final class BrokerService implements Service {
     private final Broker broker;
     private final Map<LedgerConfig, Dialer> dialers = new HashMap<>();
     private final CountDownLatch drained = new CountDownLatch(1);
-    private Future<?> nextTick = CompletableFuture.completedFuture(null);
-    private long tickedNanos = System.nanoTime();
     private volatile List<Broker.ShardStatus> status;
     private volatile int bidderLeases;
 
@@ -87,11 +86,12 @@ final class BrokerService implements Service {
                 .callback(gauge -> gauge.call(bidderLeases))
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
-                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(ticking(broker::fromBidder)));
+                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet().ledgers());
         node.onReload(fleet -> dial(fleet.ledgers()));
-        thread.execute(() -> Peers.orCrash(this::tick));
+        node.links().takeTurns(TURN);
+        var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);
     }
 
     private int formatOf(int shard) {
@@ -131,24 +131,12 @@ final class BrokerService implements Service {
         for (LedgerConfig ledger : wanted) {
             dialers.computeIfAbsent(
                     ledger,
-                    _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), ticking(broker::fromLedger))));
+                    _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
         }
-    }
-
-    private Peers.Inbox ticking(Peers.Inbox inbox) {
-        return (peer, message, nowNanos) -> {
-            inbox.receive(peer, message, nowNanos);
-            if (nowNanos - tickedNanos >= SHORTEST_TICK_NANOS) {
-                tick();
-            }
-        };
     }
 
     private void tick() {
         long nowNanos = System.nanoTime();
-        tickedNanos = nowNanos;
-        nextTick.cancel(false);
-        nextTick = thread.schedule(() -> Peers.orCrash(this::tick), LONGEST_TICK_MILLIS, MILLISECONDS);
         broker.tick(nowNanos);
         bidderLeases = broker.bidderLeases();
         List<Broker.ShardStatus> before = status;

@@ -120,7 +120,6 @@ public final class Ledger implements Service {
         preferredLeaders.forEach(PreferredLeader::close);
         watches.forEach(LeaderWatch::close);
         clocks.forEach(WallClock::close);
-        endpoints.forEach(ShardEndpoint::close);
         handOvers.forEach(LeaderHandOver::close);
         for (HostedShard shard : shards) {
             shard.leader().close();

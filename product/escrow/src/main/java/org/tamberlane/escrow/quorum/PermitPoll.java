@@ -21,9 +21,13 @@ import org.tamberlane.escrow.message.Message.PermitVote;
  */
 public final class PermitPoll {
     private static final long ASK_NANOS = 150 * Terms.NANOS_PER_MILLI;
+
+    /** While every vote is for a full permit, which then has time to spare. */
+    private static final long CALM_ASK_NANOS = 250 * Terms.NANOS_PER_MILLI;
+
     private static final long PERMIT_NANOS = Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI;
-    /** The furthest replica's latest vote is up to 300 ms old. */
-    private static final long FRESH_NANOS = 500 * Terms.NANOS_PER_MILLI;
+    /** The furthest replica's latest vote is up to 400 ms old. */
+    private static final long FRESH_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
     private static final int REMEMBERED_QUERIES = (int) (PERMIT_NANOS / ASK_NANOS);
 
@@ -60,7 +64,8 @@ public final class PermitPoll {
 
     /** The query for every replica, if one is due. */
     public @Nullable PermitQuery ask(FeedPosition applied, long nowNanos) {
-        if (nowNanos - askedNanos < ASK_NANOS) {
+        long waitedNanos = nowNanos - askedNanos;
+        if (waitedNanos < ASK_NANOS || (waitedNanos < CALM_ASK_NANOS && isCalm(nowNanos))) {
             return null;
         }
         ballotByReplica.values().removeIf(ballot -> nowNanos - ballot.askedNanos >= PERMIT_NANOS);
@@ -123,6 +128,19 @@ public final class PermitPoll {
                         .thenComparing(ballot -> ballot.vote.route() == PermitVote.Route.LEADS)
                         .thenComparing(ballot -> ballot.replica.equals(present))
                         .thenComparingLong(ballot -> ballot.askedNanos - ballot.heardNanos));
+    }
+
+    private boolean isCalm(long nowNanos) {
+        for (Ballot ballot : ballotByReplica.values()) {
+            PermitVote vote = ballot.vote;
+            if (!ballot.isFresh(nowNanos)
+                    || vote.permitNanos() < PERMIT_NANOS
+                    || !vote.held().isEmpty()
+                    || vote.route() == PermitVote.Route.NONE) {
+                return false;
+            }
+        }
+        return !ballotByReplica.isEmpty();
     }
 
     private boolean isMajority(Predicate<Ballot> agrees) {

@@ -76,6 +76,11 @@ public final class ReplicaEndpoint {
         }
     }
 
+    /** If not, ticks do nothing. */
+    public boolean hasPendingHolds() {
+        return !pendingById.isEmpty();
+    }
+
     public void tick(long nowNanos) {
         for (PendingHold pending : List.copyOf(pendingById.values())) {
             pending.tick();

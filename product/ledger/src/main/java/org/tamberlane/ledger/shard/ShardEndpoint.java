@@ -1,10 +1,10 @@
 package org.tamberlane.ledger.shard;
 
+import java.util.concurrent.ScheduledExecutorService;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,9 @@ public final class ShardEndpoint {
     private final ReplicatedLog<?> log;
     private final Peers peers;
     private final ReplicaEndpoint endpoint;
-    private final Future<?> ticks;
+    private final ScheduledExecutorService thread;
     private final Batcher<Awaited> awaited;
+    private boolean isTicking;
 
     /** @param startNanos when this process took the data folder */
     public ShardEndpoint(
@@ -74,27 +75,24 @@ public final class ShardEndpoint {
                 leader::receive,
                 new SecureRandom(),
                 startNanos);
-        long tickNanos = ReplicaEndpoint.TICK_NANOS;
-        this.ticks =
-                node.links().thread().scheduleWithFixedDelay(this::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        this.thread = node.links().thread();
     }
 
     public synchronized void receive(String peer, Message message) {
         endpoint.receive(peer, message, System.nanoTime());
     }
 
-    public void close() {
-        ticks.cancel(false);
-    }
-
     /** The edit shares the endpoint's state, so use it only through {@link #run}. */
     synchronized PendingEdit begin(EditScope scope, Runnable onProgress) {
-        return new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
+        var edit = new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
+        tickIfNeeded();
+        return edit;
     }
 
     /** Gives the step the time. */
     synchronized void run(LongConsumer step) {
         step.accept(System.nanoTime());
+        tickIfNeeded();
     }
 
     /** Looks at the edit every so often, until its caller has been answered. */
@@ -118,7 +116,17 @@ public final class ShardEndpoint {
     }
 
     private synchronized void tick() {
+        isTicking = false;
         endpoint.tick(System.nanoTime());
+        tickIfNeeded();
+    }
+
+    private void tickIfNeeded() {
+        if (!isTicking && endpoint.hasPendingHolds()) {
+            isTicking = true;
+            long waitNanos = ReplicaEndpoint.TICK_NANOS - Math.floorMod(System.nanoTime(), ReplicaEndpoint.TICK_NANOS);
+            var _ = thread.schedule(this::tick, waitNanos, TimeUnit.NANOSECONDS);
+        }
     }
 
     private ReplicaView view() {

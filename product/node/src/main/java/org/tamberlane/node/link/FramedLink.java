@@ -1,15 +1,13 @@
 package org.tamberlane.node.link;
 
+import java.util.concurrent.RejectedExecutionException;
+import io.netty.handler.codec.TooLongFrameException;
+import java.util.List;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.LengthFieldPrepender;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -30,40 +28,41 @@ import org.tamberlane.node.tls.CertificateNames;
  * heartbeat. The server's first heartbeat tells the client that its certificate was accepted.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
-final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+final class FramedLink extends ByteToMessageDecoder implements Link {
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final int LENGTH_BYTES = Integer.BYTES;
-    private static final WriteBufferWaterMark QUEUE_BYTES = new WriteBufferWaterMark(8 << 20, 16 << 20);
+    private static final int MOST_BYTES_QUEUED = 16 << 20;
+
+    /** A link that has carried anything this lately needs no heartbeat. */
+    private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
 
     private final Channel channel;
     private final LinkListener listener;
     private final Runnable onAdmitted;
+    private final Turns turns;
+    private final Runnable flush = this::flush;
     private boolean open;
+    private long flushedNanos;
     private volatile @Nullable Role role;
 
-    private FramedLink(Channel channel, LinkListener listener, Runnable onAdmitted) {
+    /** What is sent in one turn of the loop leaves in one write. Guarded by this. */
+    private @Nullable ByteBuf unsent;
+
+    private FramedLink(Channel channel, LinkListener listener, Turns turns, Runnable onAdmitted) {
         this.channel = channel;
         this.listener = listener;
+        this.turns = turns;
         this.onAdmitted = onAdmitted;
     }
 
     /** {@code onAdmitted} runs once the peer has shown its certificate. */
-    static void install(Channel channel, SslContext tls, LinkListener listener, Runnable onAdmitted) {
-        FramedLink link = new FramedLink(channel, listener, onAdmitted);
-        channel.config().setWriteBufferWaterMark(QUEUE_BYTES);
-        channel.pipeline()
-                .addLast(
-                        new SilenceWatch(link::heartbeat),
-                        tls.newHandler(channel.alloc()),
-                        // What is sent in one turn of the loop leaves as one TLS record and one write.
-                        new FlushConsolidationHandler(
-                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                        new LengthFieldBasedFrameDecoder(
-                                MAX_FRAME_BYTES + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-                        new LengthFieldPrepender(LENGTH_BYTES),
-                        link);
+    static void install(Channel channel, SslContext tls, LinkListener listener, Turns turns, Runnable onAdmitted) {
+        FramedLink link = new FramedLink(channel, listener, turns, onAdmitted);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_BYTES_QUEUED / 2, MOST_BYTES_QUEUED));
+        channel.pipeline().addLast(new SilenceWatch(link::heartbeat, turns), tls.newHandler(channel.alloc()), link);
     }
 
     @Override
@@ -71,15 +70,14 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
         if (frame.length == 0 || frame.length > MAX_FRAME_BYTES) {
             throw new IllegalArgumentException("a frame of " + frame.length + " bytes");
         }
-        if (!channel.isWritable()) {
-            return false;
-        }
-        channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
-        return true;
+        return queue(frame);
     }
 
     @Override
     public void close() {
+        if (channel.eventLoop().inEventLoop()) {
+            flush();
+        }
         channel.close();
     }
 
@@ -93,9 +91,38 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
         return Objects.requireNonNull(role);
     }
 
+    private synchronized boolean queue(byte[] frame) {
+        if (!channel.isWritable() || (unsent != null && unsent.readableBytes() > MOST_BYTES_QUEUED)) {
+            return false;
+        }
+        if (unsent == null) {
+            try {
+                channel.eventLoop().execute(flush);
+            } catch (RejectedExecutionException _) {
+                return false;
+            }
+            unsent = channel.alloc().directBuffer(LENGTH_BYTES + frame.length);
+        }
+        unsent.ensureWritable(LENGTH_BYTES + frame.length).writeInt(frame.length).writeBytes(frame);
+        return true;
+    }
+
+    private void flush() {
+        ByteBuf bytes;
+        synchronized (this) {
+            bytes = unsent;
+            unsent = null;
+        }
+        if (bytes != null) {
+            flushedNanos = System.nanoTime();
+            turns.onTransfer(bytes.readableBytes());
+            channel.writeAndFlush(bytes, channel.voidPromise());
+        }
+    }
+
     private void heartbeat() {
-        if (open && channel.isWritable()) {
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+        if (open && System.nanoTime() - flushedNanos > BUSY_NANOS) {
+            queue(new byte[0]);
         }
     }
 
@@ -103,18 +130,29 @@ final class FramedLink extends SimpleChannelInboundHandler<ByteBuf> implements L
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
         boolean isServer = channel.parent() != null;
         if (isServer && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+            queue(new byte[0]);
             open();
         }
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+    protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) throws IOException {
         if (!open) {
             open();
         }
-        if (frame.isReadable() && channel.isActive()) {
-            listener.received(this, ByteBufUtil.getBytes(frame));
+        while (bytes.readableBytes() >= LENGTH_BYTES && channel.isActive()) {
+            long length = bytes.getUnsignedInt(bytes.readerIndex());
+            if (length > MAX_FRAME_BYTES) {
+                throw new TooLongFrameException("a frame of " + length + " bytes");
+            }
+            if (bytes.readableBytes() < LENGTH_BYTES + length) {
+                return;
+            }
+            byte[] frame = new byte[(int) length];
+            bytes.skipBytes(LENGTH_BYTES).readBytes(frame);
+            if (length > 0) {
+                listener.received(this, frame);
+            }
         }
     }
 

@@ -1,12 +1,12 @@
 package org.tamberlane.node.link;
 
+import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -34,6 +34,7 @@ public final class Links implements AutoCloseable {
 
     private final SslContext serverTls;
     private final SslContext clientTls;
+    private final Turns turns = new Turns();
     private final EventLoopGroup loop;
 
     public Links(NodeCertificate certificate) {
@@ -48,7 +49,7 @@ public final class Links implements AutoCloseable {
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserError("tls: " + e.getMessage(), e);
         }
-        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("links", true), NioIoHandler.newFactory());
+        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("links", true), turns);
     }
 
     private static SslContext finish(SslContextBuilder builder, TrustManager peers) throws SSLException {
@@ -60,13 +61,18 @@ public final class Links implements AutoCloseable {
         return loop.next();
     }
 
+    /** From now on the thread wakes this often, and frames and timers wait for that unless bulk is on the move. */
+    public void takeTurns(Duration turn) {
+        turns.setLength(turn);
+    }
+
     /** Accepts links from now until {@link #close}, and returns the port. */
     public int listen(Address address, LinkListener listener) {
         return Port.open(
                 address,
                 loop,
                 ConnectionLimit.ofFiles(1.0 / 2, 8192),
-                (channel, place) -> FramedLink.install(channel, serverTls, listener, place::keep));
+                (channel, place) -> FramedLink.install(channel, serverTls, listener, turns, place::keep));
     }
 
     /** Keeps a link open to that address, dialling again whenever it is lost. */
@@ -88,7 +94,7 @@ public final class Links implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                FramedLink.install(channel, clientTls, listener, () -> {});
+                FramedLink.install(channel, clientTls, listener, turns, () -> {});
             }
         };
     }

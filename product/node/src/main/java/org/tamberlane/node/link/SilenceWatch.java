@@ -1,5 +1,6 @@
 package org.tamberlane.node.link;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
@@ -14,9 +15,11 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private static final int SILENT_TICKS_ALLOWED = 2;
 
     private final Runnable heartbeat;
+    private final Turns turns;
     private int silentTicks;
 
-    SilenceWatch(Runnable heartbeat) {
+    SilenceWatch(Runnable heartbeat, Turns turns) {
+        this.turns = turns;
         this.heartbeat = heartbeat;
     }
 
@@ -29,6 +32,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         silentTicks = 0;
+        turns.onTransfer(((ByteBuf) bytes).readableBytes());
         context.fireChannelRead(bytes);
     }
 

@@ -1,0 +1,95 @@
+package org.tamberlane.node.link;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Has the links' thread wake at fixed times, and not for each packet or timer. A wake-up costs more than most messages
+ * do, so a turn serves all that have come meanwhile. Bulk transfers would crawl that way, so they suspend it.
+ */
+final class Turns implements IoHandlerFactory {
+    /** About as much as a socket's buffer is sure to hold. */
+    private static final int BULK_BYTES = 64 << 10;
+
+    private static final IoHandlerContext NO_WAITING = new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+            return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return -1;
+        }
+    };
+
+    private volatile long turnNanos;
+    private volatile long bulkNanos = System.nanoTime();
+
+    /** Zero, as at first, serves everything at once. */
+    void setLength(Duration turn) {
+        turnNanos = turn.toNanos();
+    }
+
+    void onTransfer(int bytes) {
+        if (bytes >= BULK_BYTES) {
+            bulkNanos = System.nanoTime();
+        }
+    }
+
+    @Override
+    public IoHandler newHandler(ThreadAwareExecutor executor) {
+        IoHandler sockets = NioIoHandler.newFactory().newHandler(executor);
+        return new IoHandler() {
+            private long turnedNanos = System.nanoTime();
+
+            @Override
+            public int run(IoHandlerContext context) {
+                long nowNanos = System.nanoTime();
+                if (turnNanos == 0 || !context.canBlock() || nowNanos - bulkNanos < turnNanos) {
+                    return sockets.run(context);
+                }
+                LockSupport.parkNanos(turnedNanos + turnNanos - nowNanos);
+                turnedNanos = System.nanoTime();
+                return sockets.run(NO_WAITING);
+            }
+
+            @Override
+            public void prepareToDestroy() {
+                sockets.prepareToDestroy();
+            }
+
+            @Override
+            public void destroy() {
+                sockets.destroy();
+            }
+
+            @Override
+            public IoRegistration register(IoHandle handle) throws Exception {
+                return sockets.register(handle);
+            }
+
+            @Override
+            public void wakeup() {
+                sockets.wakeup();
+            }
+
+            @Override
+            public boolean isCompatible(Class<? extends IoHandle> type) {
+                return sockets.isCompatible(type);
+            }
+        };
+    }
+}
