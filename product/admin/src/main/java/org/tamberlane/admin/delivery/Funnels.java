@@ -1,10 +1,9 @@
 package org.tamberlane.admin.delivery;
 
+import org.tamberlane.escrow.Terms;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.Shards;
@@ -31,31 +30,17 @@ public final class Funnels {
     private static final int START_SECONDS = 10;
 
     /** The counts of one budget day and of the two latest minutes, and the second in which each stage last grew. */
-    record Funnel(int epochDay, Stages today, long minute, Stages thisMinute, Stages lastMinute, Stages grewAt) {
-        static final Funnel NONE = new Funnel(0, Stages.NONE, 0, Stages.NONE, Stages.NONE, Stages.NONE);
+    record Funnel(Stages today, Stages recent, Stages grewAt) {}
 
-        Funnel at(int newDay, long newMinute) {
-            Stages sameDay = newDay == epochDay ? today : Stages.NONE;
-            return newMinute == minute
-                    ? new Funnel(newDay, sameDay, minute, thisMinute, lastMinute, grewAt)
-                    : new Funnel(
-                            newDay,
-                            sameDay,
-                            newMinute,
-                            Stages.NONE,
-                            newMinute == minute + 1 ? thisMinute : Stages.NONE,
-                            grewAt);
-        }
-
-        Funnel plus(Stages more, long second) {
-            Stages grew = grewAt.with(more, (before, count) -> count > 0 ? second : before);
-            return new Funnel(epochDay, today.plus(more), minute, thisMinute.plus(more), lastMinute, grew);
-        }
-
-        Stages recent() {
-            return thisMinute.plus(lastMinute);
-        }
-    }
+    // A campaign's row holds a day and a minute, and then four sets of stages, each in the order of Stages.
+    private static final int DAY = 0;
+    private static final int MINUTE = 1;
+    private static final int STAGES = 5;
+    private static final int TODAY = 2;
+    private static final int THIS_MINUTE = TODAY + STAGES;
+    private static final int LAST_MINUTE = THIS_MINUTE + STAGES;
+    private static final int GREW_AT = LAST_MINUTE + STAGES;
+    private static final int ROW = GREW_AT + STAGES;
 
     /**
      * What has become of a campaign's matches of late.
@@ -69,7 +54,10 @@ public final class Funnels {
     private final InstantSource clock;
     private final long startMillis;
     private final MatchCounts unsorted;
-    private final Map<String, Funnel> byCampaign = new ConcurrentHashMap<>();
+
+    /** Each shard's rows, by campaign number. They change in place, which leaves the collector nothing to copy. */
+    private final long[][] rowsByShard;
+
     private final int[] campaignsBySecond = new int[20];
     private final AtomicLong seconds = new AtomicLong();
     private volatile int growingSeconds;
@@ -79,6 +67,7 @@ public final class Funnels {
         this.shards = shards;
         this.clock = clock;
         this.startMillis = clock.millis();
+        this.rowsByShard = new long[shards.all().size()][0];
         this.unsorted = new MatchCounts(shards.all().size());
     }
 
@@ -102,8 +91,13 @@ public final class Funnels {
                 .forEach((shard, all) -> Shards.readEach(shards.all().get(shard), all.iterator(), this::add));
     }
 
-    Funnel of(String id, int epochDay) {
-        return byCampaign.getOrDefault(id, Funnel.NONE).at(epochDay, clock.millis() / MINUTE_MILLIS);
+    synchronized Funnel of(String id, int number, int epochDay) {
+        int shard = Terms.shardOf(id, rowsByShard.length);
+        int from = Math.min(number * ROW, rowsByShard[shard].length);
+        long[] row = Arrays.copyOfRange(rowsByShard[shard], from, from + ROW);
+        advance(row, 0, epochDay, clock.millis() / MINUTE_MILLIS);
+        return new Funnel(
+                stagesAt(row, TODAY), stagesAt(row, THIS_MINUTE).plus(stagesAt(row, LAST_MINUTE)), stagesAt(row, GREW_AT));
     }
 
     Lately lately(Funnel funnel) {
@@ -129,20 +123,52 @@ public final class Funnels {
         return gapMillis >= millis;
     }
 
-    private void add(Books books, Matches matches) {
+    private synchronized void add(Books books, Matches matches) {
         CampaignBook book = books.state().campaign(matches.campaign());
-        if (book != null) {
-            String id = book.terms().id();
-            byCampaign.put(id, of(id, book.today().epochDay()).plus(stages(matches, book), seconds.get()));
+        if (book == null) {
+            return;
+        }
+        int row = matches.campaign() * ROW;
+        long[] rows = rowsByShard[matches.shard()];
+        if (row >= rows.length) {
+            rows = Arrays.copyOf(rows, ROW * (matches.campaign() * 5 / 4 + 1));
+            rowsByShard[matches.shard()] = rows;
+        }
+        advance(rows, row, book.today().epochDay(), clock.millis() / MINUTE_MILLIS);
+        long[] counts = stages(matches, book);
+        for (int stage = 0; stage < STAGES; stage++) {
+            if (counts[stage] > 0) {
+                rows[row + TODAY + stage] += counts[stage];
+                rows[row + THIS_MINUTE + stage] += counts[stage];
+                rows[row + GREW_AT + stage] = seconds.get();
+            }
         }
     }
 
-    private static Stages stages(Matches matches, CampaignBook book) {
-        if (book.terms().status() != Campaign.Status.ACTIVE) {
-            return new Stages(matches.unfunded(), matches.outbid(), 0, 0, matches.bid());
+    private static void advance(long[] rows, int row, int epochDay, long minute) {
+        if (rows[row + DAY] != epochDay) {
+            rows[row + DAY] = epochDay;
+            Arrays.fill(rows, row + TODAY, row + TODAY + STAGES, 0);
+        }
+        if (rows[row + MINUTE] != minute) {
+            for (int at = row; at < row + STAGES; at++) {
+                rows[at + LAST_MINUTE] = minute == rows[row + MINUTE] + 1 ? rows[at + THIS_MINUTE] : 0;
+                rows[at + THIS_MINUTE] = 0;
+            }
+            rows[row + MINUTE] = minute;
+        }
+    }
+
+    private static Stages stagesAt(long[] row, int at) {
+        return new Stages(row[at], row[at + 1], row[at + 2], row[at + 3], row[at + 4]);
+    }
+
+    private static long[] stages(Matches matches, CampaignBook book) {
+        if (matches.unfunded() == 0 || book.terms().status() != Campaign.Status.ACTIVE) {
+            return new long[] {matches.unfunded(), matches.outbid(), 0, 0, matches.bid()};
         }
         return book.freeNanoUsd(book.today()) < book.terms().bidNanoUsd()
-                ? new Stages(0, matches.outbid(), 0, matches.unfunded(), matches.bid())
-                : new Stages(0, matches.outbid(), matches.unfunded(), 0, matches.bid());
+                ? new long[] {0, matches.outbid(), 0, matches.unfunded(), matches.bid()}
+                : new long[] {0, matches.outbid(), matches.unfunded(), 0, matches.bid()};
     }
 }
