@@ -31,6 +31,11 @@ public final class ShardLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
 
     private static final long FOLLOWER_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** The thread sleeps until an entry is due. After one this large it looks sooner, as much may be waiting again. */
+    private static final int BUSY_BYTES = 64 << 10;
+
+    private static final long BUSY_POLL_NANOS = Duration.ofMillis(40).toNanos();
     private static final int MOST_MESSAGES_WAITING = 16_384;
 
     private final ShardBooks books;
@@ -41,12 +46,12 @@ public final class ShardLeader {
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
     private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
-    private final Semaphore newLeaders = new Semaphore(0);
+    private final Semaphore alarms = new Semaphore(0);
     private volatile boolean restoring;
     private volatile @Nullable Office office;
     private volatile boolean closed;
 
-    private long polledNanos;
+    private long nextTickNanos;
     private volatile boolean elected;
 
     private record Received(String peer, Message message) {}
@@ -65,13 +70,13 @@ public final class ShardLeader {
     }
 
     public void start(Consumer<Throwable> onFailure) {
-        log.onNewLeader(newLeaders::release);
+        log.onNewLeader(alarms::release);
         Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
             try {
                 while (!closed) {
                     tick();
-                    long nextNanos = polledNanos + (elected ? Leader.POLL_NANOS : FOLLOWER_POLL_NANOS);
-                    var _ = newLeaders.tryAcquire(nextNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    var _ = alarms.tryAcquire(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    alarms.drainPermits();
                 }
             } catch (InterruptedException | RuntimeException | Error e) {
                 onFailure.accept(e);
@@ -83,6 +88,9 @@ public final class ShardLeader {
     public void receive(String peer, Message message) {
         if (elected) {
             var _ = inbox.offer(new Received(peer, message));
+            if (message instanceof Message.FetchDefinitions) {
+                alarms.release();
+            }
         }
     }
 
@@ -110,9 +118,9 @@ public final class ShardLeader {
     }
 
     private void tick() {
-        polledNanos = System.nanoTime();
         OptionalLong term = log.electedTerm();
         elected = term.isPresent();
+        nextTickNanos = System.nanoTime() + (elected ? Leader.POLL_NANOS : FOLLOWER_POLL_NANOS);
         Office held = holdOffice();
         if (term.isEmpty()) {
             inbox.clear();
@@ -127,7 +135,11 @@ public final class ShardLeader {
     private void appendNextEntry(Office held) {
         List<Command> entry = books.withBooks(_ -> nextEntry(held));
         if (!entry.isEmpty()) {
-            var _ = append(held.term(), books.encode(entry))
+            byte[] bytes = books.encode(entry);
+            if (bytes.length >= BUSY_BYTES) {
+                nextTickNanos = Math.min(nextTickNanos, System.nanoTime() + BUSY_POLL_NANOS);
+            }
+            var _ = append(held.term(), bytes)
                     .whenComplete((results, failure) -> books.withBooks(_ -> {
                         if (failure == null) {
                             held.leader().applied(results);
@@ -147,8 +159,10 @@ public final class ShardLeader {
         wallTimeByReplica
                 .keySet()
                 .forEach(replica -> leader.report(Objects.requireNonNull(wallTimeByReplica.remove(replica))));
-        polledNanos = System.nanoTime();
-        return leader.poll(polledNanos);
+        long nowNanos = System.nanoTime();
+        List<Command> entry = leader.poll(nowNanos);
+        nextTickNanos = leader.nextPollNanos(nowNanos);
+        return entry;
     }
 
     private @Nullable Office holdOffice() {
