@@ -1,10 +1,10 @@
 package org.tamberlane.broker;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,8 +130,7 @@ final class BrokerService implements Service {
         }
         for (LedgerConfig ledger : wanted) {
             dialers.computeIfAbsent(
-                    ledger,
-                    _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
+                    ledger, _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
         }
     }
 

@@ -41,7 +41,8 @@ public record DeliveryRoutes(
     private void funnel(Call call) throws IOException {
         Situation situation = situation(call.id());
         Standing standing = situation.standing();
-        Funnels.Funnel funnel = funnels.of(call.id(), standing.number(), (int) standing.day().toEpochDay());
+        Funnels.Funnel funnel =
+                funnels.of(call.id(), standing.number(), (int) standing.day().toEpochDay());
         Campaign campaign = call.unpack(situation.packed());
         List<NodeReport> bidders = board.liveBidders();
         var diagnosis = new Diagnosis(situation, campaign, fleet.get(), bidders);

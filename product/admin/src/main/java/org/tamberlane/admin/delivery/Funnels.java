@@ -1,6 +1,5 @@
 package org.tamberlane.admin.delivery;
 
-import org.tamberlane.escrow.Terms;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.tamberlane.admin.Shards;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.status.MatchCounts;
 import org.tamberlane.status.Matches;
 import org.tamberlane.status.Reporter;
@@ -97,7 +97,9 @@ public final class Funnels {
         long[] row = Arrays.copyOfRange(rowsByShard[shard], from, from + ROW);
         advance(row, 0, epochDay, clock.millis() / MINUTE_MILLIS);
         return new Funnel(
-                stagesAt(row, TODAY), stagesAt(row, THIS_MINUTE).plus(stagesAt(row, LAST_MINUTE)), stagesAt(row, GREW_AT));
+                stagesAt(row, TODAY),
+                stagesAt(row, THIS_MINUTE).plus(stagesAt(row, LAST_MINUTE)),
+                stagesAt(row, GREW_AT));
     }
 
     Lately lately(Funnel funnel) {

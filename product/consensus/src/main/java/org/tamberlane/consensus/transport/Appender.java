@@ -1,7 +1,5 @@
 package org.tamberlane.consensus.transport;
 
-import java.util.concurrent.FutureTask;
-import org.apache.ratis.util.LifeCycle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +30,7 @@ import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -274,7 +274,8 @@ final class Appender extends LogAppenderBase {
         // This wakes a thread, which has nothing to do unless it can commit, hand over or admit a member.
         if (getLeaderState().isFollowerBootstrapping(follower)
                 || (!reply.getIsHearbeat()
-                        && (matched > getRaftLog().getLastCommittedIndex() || matched + 1 == getRaftLog().getNextIndex()))) {
+                        && (matched > getRaftLog().getLastCommittedIndex()
+                                || matched + 1 == getRaftLog().getNextIndex()))) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
     }
@@ -287,7 +288,8 @@ final class Appender extends LogAppenderBase {
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
         follower.setNextIndex(Math.min(
-                getNextIndexForInconsistency(refusedIndex, wantedIndex), getRaftLog().getNextIndex()));
+                getNextIndexForInconsistency(refusedIndex, wantedIndex),
+                getRaftLog().getNextIndex()));
     }
 
     private void fail(Throwable cause) {

@@ -1,12 +1,12 @@
 package org.tamberlane.consensus.transport;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -108,8 +108,9 @@ public final class Prober implements AutoCloseable {
 
     private void probe(ShardGuard guard) throws IOException {
         Poll.Question question = guard.question();
-        RequestVoteReplyProto answer =
-                connections.call().requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
+        RequestVoteReplyProto answer = connections
+                .call()
+                .requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
         if (answer.getServerReply().getSuccess()) {
             guard.poll().hear(peer.toString(), question, Messages.testimony(answer));
         }

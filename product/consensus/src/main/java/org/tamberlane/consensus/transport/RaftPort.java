@@ -1,21 +1,20 @@
 package org.tamberlane.consensus.transport;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
-import java.util.concurrent.Executor;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallExecutorSupplier;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import java.net.SocketAddress;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.thirdparty.io.grpc.Attributes;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallExecutorSupplier;
 import org.apache.ratis.thirdparty.io.grpc.ServerTransportFilter;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
@@ -26,6 +25,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.epoll.Epoll;
 import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.port.ConnectionLimit;
 
 /**
@@ -53,10 +53,11 @@ final class RaftPort implements GrpcServices.Customizer {
                 .bossEventLoopGroup(loop)
                 .workerEventLoopGroup(loop)
                 .callExecutor(new ServerCallExecutorSupplier() {
-                    /** Other calls may wait for the disk, so they stay in gRPC's pool. */
+                    // Other calls may wait for the disk, so they stay in gRPC's pool.
                     @Override
                     public <Q, A> @Nullable Executor getExecutor(ServerCall<Q, A> call, Metadata headers) {
-                        String appends = RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName();
+                        String appends = RaftServerProtocolServiceGrpc.getAppendEntriesMethod()
+                                .getFullMethodName();
                         return call.getMethodDescriptor().getFullMethodName().equals(appends)
                                 ? MoreExecutors.directExecutor()
                                 : null;

@@ -35,7 +35,8 @@ public final class LeaderHandOver {
         this.shard = shard;
         this.log = replica.log(shard);
         this.replica = replica;
-        this.diskWatch = Thread.ofPlatform().name("disk-watch-" + shard).daemon().start(this::watchDisk);
+        this.diskWatch =
+                Thread.ofPlatform().name("disk-watch-" + shard).daemon().start(this::watchDisk);
     }
 
     /** Does nothing unless this node leads the shard. */

@@ -1,6 +1,5 @@
 package org.tamberlane.ledger.link;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.Node;

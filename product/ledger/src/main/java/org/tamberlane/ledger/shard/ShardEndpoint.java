@@ -1,10 +1,10 @@
 package org.tamberlane.ledger.shard;
 
-import java.util.concurrent.ScheduledExecutorService;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,19 +1,19 @@
 package org.tamberlane.node.link;
 
-import java.util.concurrent.RejectedExecutionException;
-import io.netty.handler.codec.TooLongFrameException;
-import java.util.List;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLSession;
@@ -103,7 +103,9 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
             }
             unsent = channel.alloc().directBuffer(LENGTH_BYTES + frame.length);
         }
-        unsent.ensureWritable(LENGTH_BYTES + frame.length).writeInt(frame.length).writeBytes(frame);
+        unsent.ensureWritable(LENGTH_BYTES + frame.length)
+                .writeInt(frame.length)
+                .writeBytes(frame);
         return true;
     }
 
