@@ -26,14 +26,16 @@ final class Connection implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int FIRST_READ_BYTES = 4 * 1024;
     private static final int PATIENT_READ_BYTES = 16 * 1024;
+    /** A longer deadline does not let a queue grow longer, which would cost other clients their bids. */
+    private static final long USUAL_ALLOWED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int MOST_WAITING_ANSWERS = 1024;
     private static final int MOST_UNSENT_BYTES = 64 * 1024;
     /** Input that comes after a socket is cut resets the connection, which can destroy the last answer. */
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     final ClientSocket socket;
-    private final Worker worker;
-    private final long openedNanos = System.nanoTime();
+    private Worker worker;
 
     /** Present while a request is unfinished. */
     private @Nullable RequestReader reader;
@@ -47,11 +49,14 @@ final class Connection implements Responder {
 
     private long unfinishedSinceNanos;
     private long cutAtNanos;
+    private long allowedNanos = USUAL_ALLOWED_NANOS;
     private boolean keyed;
     private boolean sentUrgent;
     private boolean patient;
-    /** It is in the worker's queue of patient connections, and is not polled for input. */
-    private boolean queued;
+    /** It waits for a ration, and is not polled for input. */
+    private boolean setAside;
+    /** What it holds, or has just been read, was set aside as too old. */
+    private boolean late;
     /** An earlier request's answer is the last. */
     private boolean ended;
 
@@ -67,7 +72,7 @@ final class Connection implements Responder {
     Connection(Worker worker, ClientSocket socket) {
         this.worker = worker;
         this.socket = socket;
-        cutAtNanos = openedNanos + worker.idleNanos;
+        cutAtNanos = System.nanoTime() + worker.idleNanos;
     }
 
     /** Handles the requests that these bytes complete, and keeps the rest. */
@@ -84,7 +89,7 @@ final class Connection implements Responder {
             arrivalNanos = earliestOf(unfinishedSinceNanos, next.receivedMillis());
             unfinishedSinceNanos = socket.arrivalNanos();
             Kind kind = handle(next);
-            worker.count(kind);
+            worker.rations.count(kind, late);
             sentUrgent |= kind == Kind.URGENT;
             others += kind == Kind.URGENT ? 0 : 1;
             patient = others > (sentUrgent ? 1 : 0);
@@ -171,14 +176,19 @@ final class Connection implements Responder {
     }
 
     @Override
-    public long backlogNanos(long nowNanos) {
-        // The wait to be accepted is over by now, so shedding would not shorten it.
-        return worker.sockets.clock.hasQueue() ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - openedNanos) : 0;
+    public void allow(long nanos) {
+        allowedNanos = nanos;
+        worker.gathering.allow(nanos);
     }
 
     @Override
-    public boolean isOverloaded() {
-        return worker.sockets.clock.isOverloaded();
+    public boolean wasQueued() {
+        return late;
+    }
+
+    @Override
+    public boolean isStale() {
+        return late && System.nanoTime() - arrivalNanos > Math.max(allowedNanos, USUAL_ALLOWED_NANOS);
     }
 
     @Override
@@ -258,7 +268,7 @@ final class Connection implements Responder {
             } else if (first.postponed != null) {
                 postponedBytes -= first.postponed.length();
                 arrivalNanos = first.arrivalNanos;
-                worker.count(handle(first.postponed));
+                worker.rations.count(handle(first.postponed), false);
             }
             worker.places.release(first);
         }
@@ -269,6 +279,7 @@ final class Connection implements Responder {
         if (closed) {
             return;
         }
+        late &= setAside;
         boolean answered = socket.hasOutputEnded() || (waiting == 0 && socket.unsentBytes() == 0);
         closed = answered && socket.hasInputEnded();
         int nowHeld = closed || socket.hasOutputEnded()
@@ -285,7 +296,7 @@ final class Connection implements Responder {
             socket.endOutput();
             cutAtNanos = System.nanoTime() + LINGER_NANOS;
         }
-        socket.watch(!queued && wantsInput());
+        socket.watch(!setAside && wantsInput());
     }
 
     boolean wantsInput() {
@@ -324,12 +335,30 @@ final class Connection implements Responder {
         return heldBytes;
     }
 
-    boolean isQueued() {
-        return queued;
+    boolean isSetAside() {
+        return setAside;
     }
 
-    void setQueued(boolean queued) {
-        this.queued = queued;
+    void setAside(boolean setAside) {
+        this.setAside = setAside;
+    }
+
+    /** True, once, if its next request has used up most of the time that its last one was allowed. */
+    boolean isNewlyLate(long nowNanos) {
+        if (late || !sentUrgent) {
+            return false;
+        }
+        late = nowNanos - socket.emptyAtNanos() > Math.min(allowedNanos, USUAL_ALLOWED_NANOS) / 5 * 4;
+        return late;
+    }
+
+    boolean canMove() {
+        return reader == null && waiting == 0 && heldBytes == 0 && !setAside;
+    }
+
+    void moveTo(Worker next) {
+        worker = next;
+        socket.moveTo(next.sockets);
     }
 
     /** Gives up the memory that it holds, once what has arrived is read. */
@@ -341,7 +370,7 @@ final class Connection implements Responder {
 
     void cutIfIdle(long nowNanos) {
         socket.sendUnsent();
-        if (nowNanos - cutAtNanos > 0 && !queued && (waiting == 0 || socket.hasOutputEnded())) {
+        if (nowNanos - cutAtNanos > 0 && !setAside && (waiting == 0 || socket.hasOutputEnded())) {
             cut();
         }
     }

@@ -5,9 +5,12 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.load.Balance;
+import org.tamberlane.http.load.BusyMeter;
 import org.tamberlane.http.socket.Acceptor;
 import org.tamberlane.http.socket.ClientSocket;
 
@@ -15,10 +18,9 @@ import org.tamberlane.http.socket.ClientSocket;
 public final class HttpListener implements AutoCloseable {
     public static final int MAX_CONNECTIONS = 50_000;
 
-    private static final byte[] NONE = {};
-
     private final Acceptor acceptor;
-    private final List<Worker> workers;
+    private final List<Worker> workers = new CopyOnWriteArrayList<>();
+    private final Balance balance;
     /** Empty without TLS. */
     private final List<HandshakeLoop> handshakeLoops;
 
@@ -33,9 +35,10 @@ public final class HttpListener implements AutoCloseable {
                 () -> Math.clamp(Libc.fileLimit() / 4 * 3, 1, settings.maxConnections()),
                 this::place);
         Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
-        workers = Stream.generate(() -> new Worker(settings, handlers))
-                .limit(settings.threads())
-                .toList();
+        balance = new Balance(settings.threads(), System.nanoTime());
+        for (int i = 0; i < settings.threads(); i++) {
+            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i)));
+        }
         handshakeLoops = Stream.generate(() -> new HandshakeLoop(this::serve))
                 .limit(settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2))
                 .toList();
@@ -51,7 +54,7 @@ public final class HttpListener implements AutoCloseable {
 
     private void place(ClientSocket accepted) {
         if (handshakeLoops.isEmpty()) {
-            serve(accepted, NONE);
+            serve(accepted, Worker.NONE);
         } else {
             Collections.min(handshakeLoops, Comparator.comparingInt(HandshakeLoop::connectionCount))
                     .adopt(accepted);
@@ -59,8 +62,7 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void serve(ClientSocket socket, byte[] received) {
-        Collections.min(workers, Comparator.comparingInt(Worker::connectionCount))
-                .adopt(socket, received);
+        workers.get(balance.placeNew()).adopt(socket, received);
     }
 
     public InetSocketAddress address() {

@@ -7,11 +7,14 @@ public interface Responder {
     /** The earliest moment at which the request's first byte can have reached this machine, or a load balancer that stamped it. */
     long arrivalNanos();
 
-    /** How long the whole request may have waited in a queue of others; zero if the worker has no queue. */
-    long backlogNanos(long nowNanos);
+    /** Says how long after its arrival this request had to be answered. The client's next one is expected to be like it. */
+    void allow(long nanos);
 
-    /** Whether the worker has had a long queue for so long that it won't go away by itself. */
-    boolean isOverloaded();
+    /** Whether the request was set aside for its age, behind newer ones. */
+    boolean wasQueued();
+
+    /** Whether it then waited for longer than the client's last request was allowed, so that it is not worth opening. */
+    boolean isStale();
 
     void send(Answer answer);
 

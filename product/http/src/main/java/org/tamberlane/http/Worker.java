@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.Places.Place;
-import org.tamberlane.http.RequestHandler.Kind;
-import org.tamberlane.http.arrival.Gathering;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.RequestReader;
+import org.tamberlane.http.load.Balance;
+import org.tamberlane.http.load.BusyMeter;
+import org.tamberlane.http.load.Gathering;
 import org.tamberlane.http.socket.Acceptor;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.socket.SocketThread;
@@ -32,27 +33,20 @@ import org.tamberlane.http.socket.SocketThread;
  *
  * <p>It serves sockets in rounds: it reads some, handles all that it read, and then sends all the answers. Each step's code, the
  * kernel's included, then stays in the processor's caches for a whole round.
- *
- * <p>Requests without a deadline get a ration of each turn. Past it their connections join a queue, unread, so that the
- * requests wait in the kernel and their senders are held back.
  */
 final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final long HELD_BYTES = 64L << 20;
-    /** The most by which a request on an idle worker is taken for older than it is. */
-    private static final int TICK_MILLIS = 4;
+    static final byte[] NONE = {};
 
     private static final int ROUND_SOCKETS = 32;
-    /** About half a millisecond of requests without a deadline. */
-    private static final int RATION = 128;
-    /** Each urgent request may bring another, so they can't crowd those out. */
-    private static final int RATION_PER_URGENT = 2;
-
-    /** Of accepts and of closes, each of which costs about as much as a request. */
-    private static final int LEAST_CHORES = 32;
+    /** About a millisecond of work. */
+    private static final int MOST_MOVED = 1024;
 
     final SocketThread sockets = new SocketThread();
     final Places places = new Places();
+    final Rations rations = new Rations();
+    final Gathering gathering = new Gathering(System.nanoTime());
     final RequestHandler handler;
     final Outbox outbox;
     final long idleNanos;
@@ -60,12 +54,10 @@ final class Worker {
     private final ListenerSettings settings;
     private final long mostHeldBytes;
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Gathering gathering =
-            new Gathering(sockets.clock, connectionCount::get, System::nanoTime, LockSupport::parkNanos);
+    private final List<Worker> all;
+    private final BusyMeter busy;
     private final Gunzip gunzip = new Gunzip();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final ArrayDeque<Connection> patientQueue = new ArrayDeque<>();
-    private final ArrayDeque<Connection> awaitingRoom = new ArrayDeque<>();
     private final ArrayDeque<Connection> closing = new ArrayDeque<>();
     private final Thread thread;
 
@@ -77,17 +69,17 @@ final class Worker {
     private @Nullable Acceptor acceptor;
     private @Nullable RequestReader spareReader;
     private long heldBytes;
-    private int ration;
-    private boolean room;
-    private int urgentRequests;
+    private long roundNanos;
     private long sweepNanos = System.nanoTime();
-    /** A read of this turn left bytes behind. */
+    /** This turn has left bytes in a socket, or taken one over, so the next must not wait. */
     private boolean unread;
 
     private boolean stopping;
     private volatile boolean draining;
 
-    Worker(ListenerSettings settings, Function<Answers, RequestHandler> handlers) {
+    Worker(ListenerSettings settings, Function<Answers, RequestHandler> handlers, List<Worker> all, BusyMeter busy) {
+        this.all = all;
+        this.busy = busy;
         this.settings = settings;
         idleNanos = settings.idleTimeout().toNanos();
         mostHeldBytes = Math.max(HELD_BYTES / settings.threads(), 4L * settings.maxBodyBytes());
@@ -99,10 +91,7 @@ final class Worker {
     private void run() {
         while (!stopping || connectionCount.get() > 0) {
             try {
-                int ready = turn();
-                if (!unread && !stopping) {
-                    gathering.rest(ready);
-                }
+                turn();
             } catch (RuntimeException e) {
                 LOG.error("Failed to serve a round of connections, which are cut", e);
                 round.forEach(each -> each.socket.cut());
@@ -112,27 +101,19 @@ final class Worker {
         sockets.close();
     }
 
-    /** Returns how many files were ready. */
-    private int turn() {
-        long nowNanos = System.nanoTime();
-        int chores = LEAST_CHORES + urgentRequests / 4;
-        int turnRation = RATION + RATION_PER_URGENT * urgentRequests;
-        ration = turnRation;
-        room = handler.hasRoom() || stopping;
-        urgentRequests = 0;
+    private void turn() {
+        int ready = poll();
+        long startNanos = System.nanoTime();
+        roundNanos = startNanos;
+        rations.startTurn(handler.hasRoom() || stopping);
         unread = false;
-        if (acceptor != null) {
-            acceptor.resume(sockets, nowNanos);
-        }
 
-        int ready = sockets.poller.poll(0);
-        sockets.clock.polled(nowNanos, ready);
-        if (ready == 0 && !hasChores()) {
-            ready = sockets.poller.poll(TICK_MILLIS);
-        }
-
-        serveQueued();
         boolean anyToAccept = false;
+        for (Connection setAside; (setAside = rations.next()) != null; ) {
+            setAside.setAside(false);
+            receive(setAside);
+        }
+        finishRound();
         for (int i = 0; i < ready; i++) {
             int fd = sockets.poller.file(i);
             Connection connection = fd >= 0 && fd < byFd.length ? byFd[fd] : null;
@@ -142,15 +123,41 @@ final class Worker {
             anyToAccept |= acceptor != null && fd == acceptor.fd();
         }
         finishRound();
-        sendDeferred(4 * turnRation);
+        sendDeferred(rations.answers());
+        doChores(anyToAccept, startNanos);
+        rest(startNanos, Math.max(0, ready));
+    }
 
+    /** Returns how many files are ready. With nothing to do it waits, but only for a tick, since the polls date the requests. */
+    private int poll() {
+        long nowNanos = System.nanoTime();
+        if (acceptor != null) {
+            acceptor.resume(sockets, nowNanos);
+        }
+        int ready = sockets.poller.poll(0);
+        sockets.clock.polled(nowNanos, ready);
+        if (ready != 0 || rations.hasLate() || rations.hasPatient() || hasChores()) {
+            return ready;
+        }
+        if (acceptor != null || connectionCount.get() > 0) {
+            return sockets.poller.poll(Gathering.TICK_MILLIS);
+        }
+        busy.idle();
+        return sockets.poller.poll(-1);
+    }
+
+    private boolean hasChores() {
+        return places.hasAnswers() || !closing.isEmpty() || !tasks.isEmpty();
+    }
+
+    private void doChores(boolean anyToAccept, long nowNanos) {
         if (anyToAccept && acceptor != null) {
-            acceptor.accept(sockets, chores);
+            acceptor.accept(sockets, rations.chores());
         }
         for (Runnable task; (task = tasks.poll()) != null; ) {
             task.run();
         }
-        for (int i = 0; i < chores && !closing.isEmpty(); i++) {
+        for (int i = rations.chores(); i > 0 && !closing.isEmpty(); i--) {
             closing.remove().socket.close();
             connectionCount.decrementAndGet();
         }
@@ -158,22 +165,17 @@ final class Worker {
             sweepNanos = nowNanos + Math.min(TimeUnit.SECONDS.toNanos(1), idleNanos / 2);
             cutIdle();
         }
-        return ready;
     }
 
-    private boolean hasChores() {
-        return !patientQueue.isEmpty() || places.hasAnswers() || !closing.isEmpty() || !tasks.isEmpty();
-    }
-
-    private void serveQueued() {
-        while (room && !awaitingRoom.isEmpty()) {
-            patientQueue.add(awaitingRoom.remove());
+    private void rest(long startNanos, int ready) {
+        long nowNanos = System.nanoTime();
+        Balance.Move move = busy.endTurn(startNanos, nowNanos, rations.requests());
+        if (move != null && !draining && connectionCount.get() > 0) {
+            handOver(all.get(move.to()), move.share());
         }
-        while (ration > 0 && !patientQueue.isEmpty()) {
-            Connection connection = patientQueue.remove();
-            connection.setQueued(false);
-            receive(connection);
-            finishRound();
+        long napNanos = gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get());
+        if (!unread && !stopping && !rations.hasLate()) {
+            LockSupport.parkNanos(napNanos);
         }
     }
 
@@ -184,13 +186,8 @@ final class Worker {
         int end = start;
         round.add(connection);
         socket.sendUnsent();
-        if (connection.isQueued() || !connection.wantsInput()) {
-            // Only its output was ready.
-        } else if (connection.isPatient() && (ration <= 0 || (!room && connection.isKeyed()))) {
-            connection.setQueued(true);
-            (ration <= 0 ? patientQueue : awaitingRoom).add(connection);
-        } else {
-            end = socket.receive(input, start, connection.readBytes(ration > 0 && room));
+        if (!connection.isSetAside() && connection.wantsInput() && !rations.setsAside(connection, roundNanos)) {
+            end = socket.receive(input, start, connection.readBytes(rations.takesPatient()));
             unread |= socket.wasReadFull() && !connection.isPatient();
         }
         inputEnds[round.size()] = end;
@@ -208,6 +205,7 @@ final class Worker {
             }
         }
         settleRound();
+        roundNanos = System.nanoTime();
     }
 
     private void settleRound() {
@@ -236,6 +234,41 @@ final class Worker {
         settleRound();
     }
 
+    /** Gives another worker this share of the connections, from those that are between requests. */
+    private void handOver(Worker taker, double share) {
+        List<Connection> moved = new ArrayList<>();
+        double due = 0;
+        for (int fd = 0; fd < byFd.length && moved.size() < MOST_MOVED; fd++) {
+            Connection each = byFd[fd];
+            due += each == null ? 0 : share;
+            if (each != null && due >= 1 && each.canMove()) {
+                due--;
+                byFd[fd] = null;
+                each.socket.unwatch();
+                moved.add(each);
+            }
+        }
+        if (!moved.isEmpty()) {
+            connectionCount.addAndGet(-moved.size());
+            taker.connectionCount.addAndGet(moved.size());
+            taker.execute(() -> moved.forEach(each -> taker.takeOver(each, NONE)));
+        }
+    }
+
+    private void takeOver(Connection connection, byte[] received) {
+        int fd = connection.socket.fd;
+        if (fd >= byFd.length) {
+            byFd = Arrays.copyOf(byFd, 2 * fd);
+        }
+        byFd[fd] = connection;
+        connection.moveTo(this);
+        round.add(connection);
+        System.arraycopy(received, 0, input, 0, received.length);
+        inputEnds[1] = received.length;
+        finishRound();
+        unread = true;
+    }
+
     /** Frees a quarter of the memory for connections, from the largest holders. Those that have shown a key come last. */
     private void evict() {
         List<Connection> holders = connections();
@@ -261,15 +294,6 @@ final class Worker {
 
     private List<Connection> connections() {
         return new ArrayList<>(Arrays.stream(byFd).filter(Objects::nonNull).toList());
-    }
-
-    void count(Kind kind) {
-        sockets.clock.countRequest();
-        if (kind == Kind.URGENT) {
-            urgentRequests++;
-        } else {
-            ration--;
-        }
     }
 
     void countHeld(int moreBytes) {
@@ -302,22 +326,7 @@ final class Worker {
     /** Takes over a socket, with the bytes that have been read from it so far. */
     void adopt(ClientSocket socket, byte[] received) {
         connectionCount.incrementAndGet();
-        execute(() -> {
-            socket.moveTo(sockets);
-            if (socket.fd >= byFd.length) {
-                byFd = Arrays.copyOf(byFd, 2 * socket.fd);
-            }
-            var connection = new Connection(this, socket);
-            byFd[socket.fd] = connection;
-            round.add(connection);
-            System.arraycopy(received, 0, input, 0, received.length);
-            inputEnds[1] = received.length;
-            finishRound();
-        });
-    }
-
-    int connectionCount() {
-        return connectionCount.get();
+        execute(() -> takeOver(new Connection(this, socket), received));
     }
 
     /** Returns whether the kernel now enforces deadlines. */
@@ -358,6 +367,7 @@ final class Worker {
         tasks.add(task);
         if (!Thread.currentThread().equals(thread)) {
             sockets.poller.wake();
+            LockSupport.unpark(thread);
         }
     }
 }

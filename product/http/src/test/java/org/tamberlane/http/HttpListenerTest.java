@@ -113,6 +113,48 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aNewRequestPassesAQueueOfOldOnesWhichAreAllAnswered() throws Exception {
+        for (int i = 0; i < 200; i++) {
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        }
+        List<RawClient> old = List.copyOf(clients);
+        freeze();
+        for (RawClient client : old) {
+            client.send(post("/work?old", "", ""));
+        }
+        Thread.sleep(SHORT_DEADLINE_MILLIS);
+        RawClient fresh = https ? null : connect().send(post("/work?new", "", ""));
+        thaw.release();
+
+        for (RawClient client : old) {
+            assertThat(client.read().status()).isEqualTo(204);
+        }
+        assertThat(worked).filteredOn("true?old"::equals).hasSize(old.size());
+        if (fresh != null) {
+            assertThat(List.copyOf(worked).subList(0, 100)).contains("false?new");
+        }
+    }
+
+    @Test
+    void aBusyThreadHandsConnectionsToAnother() throws Exception {
+        listener.close();
+        threads = 2;
+        listener = start(Duration.ofMinutes(1));
+        for (int i = 0; i < 20; i++) {
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        }
+        while (workers.size() < 2) {
+            for (RawClient client : clients) {
+                client.send(post("/work", "", "") + echo("b"));
+            }
+            for (RawClient client : clients) {
+                assertThat(client.read().status()).isEqualTo(204);
+                assertThat(client.read().body()).isEqualTo("b");
+            }
+        }
+    }
+
+    @Test
     void everyRequestInALongAcceptQueueKeepsItsAge() throws Exception {
         assumeFalse(https, "no request is sent before the handshake");
         freeze();

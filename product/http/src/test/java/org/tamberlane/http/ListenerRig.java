@@ -16,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +54,13 @@ abstract class ListenerRig {
     final Semaphore thaw = new Semaphore(0);
     final List<RawClient> clients = new ArrayList<>();
     final List<Socket> tcpSockets = new ArrayList<>();
+    final Set<Thread> workers = ConcurrentHashMap.newKeySet();
+    final BlockingQueue<String> worked = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     volatile boolean patientMustWait;
+    int threads = 1;
     int maxConnections = HttpListener.MAX_CONNECTIONS;
     HttpListener listener;
     boolean splitsWrites;
@@ -105,6 +110,12 @@ abstract class ListenerRig {
                 case "/gone" -> {
                     responder.send(GONE);
                     return Kind.KEYLESS;
+                }
+                case "/work" -> {
+                    workers.add(Thread.currentThread());
+                    LockSupport.parkNanos(500_000);
+                    worked.add(responder.wasQueued() + request.target().substring("/work".length()));
+                    responder.send(Answer.NO_CONTENT);
                 }
                 case "/count" -> {
                     patientCounts.add(patientHandled.get());
@@ -173,7 +184,7 @@ abstract class ListenerRig {
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
-                new ListenerSettings(address, tls, 1, maxConnections, MAX_BODY_BYTES, idleTimeout, kernelGuard),
+                new ListenerSettings(address, tls, threads, maxConnections, MAX_BODY_BYTES, idleTimeout, kernelGuard),
                 Handler::new);
     }
 

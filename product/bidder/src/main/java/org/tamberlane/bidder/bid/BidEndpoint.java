@@ -43,19 +43,18 @@ public final class BidEndpoint {
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
     }
 
-    /** Returns whether the auction made a bid. */
-    public boolean handle(
+    public void handle(
             Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
-        boolean hasBid = false;
-        if (read(request, exchange, meters)) {
-            hasBid = auction(responder, exchange, urls, meters);
+        if (responder.isStale()) {
+            decline(Decline.OVERLOAD, responder, meters);
+        } else if (read(request, exchange, meters)) {
+            auction(responder, exchange, urls, meters);
         } else {
             meters.countMalformed();
             responder.send(Answer.error(400, auctioneer.problem()));
         }
         meters.observe(responder.arrivalNanos(), System.nanoTime());
-        return hasBid;
     }
 
     private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
@@ -74,10 +73,11 @@ public final class BidEndpoint {
 
     private boolean auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
         long nowNanos = System.nanoTime();
-        long deadlineNanos =
-                responder.arrivalNanos() + exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
+        long allowedNanos = exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
+        responder.allow(allowedNanos);
+        long deadlineNanos = responder.arrivalNanos() + allowedNanos;
         if (nowNanos - deadlineNanos >= 0) {
-            decline(Decline.DEADLINE, responder, meters);
+            decline(responder.wasQueued() && allowedNanos > 0 ? Decline.OVERLOAD : Decline.DEADLINE, responder, meters);
             return false;
         }
         long wallMillis = System.currentTimeMillis();

@@ -74,7 +74,7 @@ public final class Rehearsal {
     /** More than the shortest tmax in the requests, which then miss their deadlines. */
     private static final Duration ALLOWANCE = Duration.ofMillis(2);
 
-    /** More than the default tmax, so that every request is shed. */
+    /** More than the default tmax, so that most requests are too late. */
     private static final Duration HURRIED_ALLOWANCE = Duration.ofSeconds(1);
 
     /** How many requests got a bid, and how many notices a receipt. */

@@ -8,12 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.tamberlane.bidder.bid.BidEndpoint;
-import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
 import org.tamberlane.bidder.notice.NoticeUrls;
-import org.tamberlane.bidder.route.Shedding.ExchangeShedding;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -36,7 +34,7 @@ public final class Router implements RequestHandler {
     /** What a bid request's target says. An exchange sends the same one each time, so it is worked out once. */
     @SuppressWarnings("ArrayRecordComponent")
     private record BidRoute(
-            byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters, ExchangeShedding shedding) {
+            byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters) {
         boolean admits(Request request) {
             return hasKey || exchange.hasKeyHeader(request);
         }
@@ -48,7 +46,6 @@ public final class Router implements RequestHandler {
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
-    private final Shedding shedding = new Shedding();
     private final Target target = new Target();
     private Settings settings;
     private NoticeUrls urls;
@@ -125,8 +122,7 @@ public final class Router implements RequestHandler {
                 request.target().getBytes(ISO_8859_1),
                 exchange,
                 exchange.isUrlKey(target.parameter("key")),
-                metersFor(exchange.name()),
-                shedding.of(exchange));
+                metersFor(exchange.name()));
         if (knownRoutes.size() < MOST_KNOWN_ROUTES && route.admits(request)) {
             knownRoutes.add(route);
         }
@@ -141,20 +137,9 @@ public final class Router implements RequestHandler {
         if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bidOrShed(route, request, responder);
+            bids.handle(request, responder, route.exchange, urls, route.meters);
         }
         return Kind.URGENT;
-    }
-
-    private void bidOrShed(BidRoute route, Request request, Responder responder) throws RefusedException {
-        long nowNanos = System.nanoTime();
-        if (route.shedding.sheds(route.exchange, responder.backlogNanos(nowNanos), responder.isOverloaded())) {
-            route.meters.countNoBid(Decline.OVERLOAD);
-            route.meters.observe(responder.arrivalNanos(), nowNanos);
-            responder.send(Answer.NO_CONTENT);
-        } else {
-            route.shedding.count(bids.handle(request, responder, route.exchange, urls, route.meters));
-        }
     }
 
     private Kind notice(Request request, Responder responder) {

@@ -229,13 +229,10 @@ class RouterTest {
     @Test
     void shedsAQueuedRequestWithoutParsingIt() throws Exception {
         var queued = new Client();
-        queued.backlogNanos = 51 * MILLIS;
+        queued.stale = true;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
-        queued.backlogNanos = 49 * MILLIS;
+        queued.stale = false;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
-        queued.overloaded = true;
-        queued.backlogNanos = 21 * MILLIS;
-        assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
     }
 
     @Test
@@ -300,8 +297,7 @@ class RouterTest {
 
     private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
-        long backlogNanos;
-        boolean overloaded;
+        boolean stale;
         boolean takesBids = true;
         long deadlineNanos;
         int status;
@@ -318,13 +314,16 @@ class RouterTest {
         }
 
         @Override
-        public long backlogNanos(long nowNanos) {
-            return backlogNanos;
+        public void allow(long nanos) {}
+
+        @Override
+        public boolean wasQueued() {
+            return stale;
         }
 
         @Override
-        public boolean isOverloaded() {
-            return overloaded;
+        public boolean isStale() {
+            return stale;
         }
 
         @Override

@@ -51,7 +51,8 @@ public final class Acceptor {
         this.cap = cap;
         this.next = next;
         Epoll.ensureAvailability();
-        listener = Socket.newSocketStream();
+        listener = Boolean.getBoolean("v4") ? Socket.newSocketStream(io.netty.channel.socket.SocketProtocolFamily.INET) : Socket.newSocketStream();
+        if (Boolean.getBoolean("reno")) { Libc.setOption(fd(), 6, 13, Arena.global().allocateFrom("reno")); }
         try {
             listener.setReuseAddress(true);
             listener.setTcpNoDelay(true); // Accepted sockets inherit it.
