@@ -43,8 +43,7 @@ public final class BidEndpoint {
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
     }
 
-    public void handle(
-            Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
+    public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
         if (responder.isStale()) {
             decline(Decline.OVERLOAD, responder, meters);

@@ -33,8 +33,7 @@ public final class Router implements RequestHandler {
 
     /** What a bid request's target says. An exchange sends the same one each time, so it is worked out once. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record BidRoute(
-            byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters) {
+    private record BidRoute(byte[] target, Exchange exchange, boolean hasKey, ExchangeMeters meters) {
         boolean admits(Request request) {
             return hasKey || exchange.hasKeyHeader(request);
         }

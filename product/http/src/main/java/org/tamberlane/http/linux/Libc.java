@@ -1,5 +1,6 @@
 package org.tamberlane.http.linux;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -46,7 +47,6 @@ public final class Libc {
     private static final MemorySegment SENDMSG = find("sendmsg");
     private static final MemorySegment SHUTDOWN = find("shutdown");
     private static final MemorySegment CLOSE = find("close");
-    private static final MemorySegment SETSOCKOPT = find("setsockopt");
     private static final MemorySegment GETRLIMIT = find("getrlimit");
 
     private Libc() {}
@@ -75,8 +75,16 @@ public final class Libc {
         call(CLOSE, file, 0, 0, 0, 0);
     }
 
-    public static int setOption(int socket, int level, int name, MemorySegment value) {
-        return call(SETSOCKOPT, socket, level, name, value.address(), value.byteSize());
+    /** The C library's words for a failure. */
+    public static String describe(int result) {
+        MethodHandle strerror = LINKER.downcallHandle(find("strerror"), FunctionDescriptor.of(ADDRESS, JAVA_INT));
+        try {
+            return ((MemorySegment) strerror.invokeExact(-result))
+                    .reinterpret(Long.MAX_VALUE)
+                    .getString(0);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("cannot call the C library", cause);
+        }
     }
 
     /** The most files that this process may have open now. */
@@ -122,7 +130,7 @@ public final class Libc {
 
     static int require(int result, String function) {
         if (result < 0) {
-            throw new IllegalStateException(function + " failed with errno " + -result);
+            throw new IllegalStateException(function + " failed: " + describe(result));
         }
         return result;
     }

@@ -14,7 +14,7 @@ public final class BusyMeter {
     private static final int BEHIND_REQUESTS = 256;
 
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final double MOST_WAITING = Double.parseDouble(System.getProperty("hop", "0.05"));
+    private static final double MOST_WAITING = 0.05;
 
     private final Balance balance;
     private final int thread;

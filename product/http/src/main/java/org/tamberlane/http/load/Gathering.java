@@ -17,7 +17,7 @@ public final class Gathering {
 
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A turn lasts as long as this much work takes to arrive. */
-    static final long WORK_NANOS = Long.getLong("work", 900) * 1000;
+    static final long WORK_NANOS = TimeUnit.MICROSECONDS.toNanos(900);
 
     private static final int TURNS_PER_DEADLINE = 4;
     /** How fast a short deadline is forgotten: by this share of the time since. */

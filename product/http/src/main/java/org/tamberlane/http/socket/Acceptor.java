@@ -1,12 +1,6 @@
 package org.tamberlane.http.socket;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.linux.ListeningSocket;
 import org.tamberlane.http.linux.Poller;
 import org.tamberlane.http.tls.Records;
 import org.tamberlane.http.tls.TlsServer;
@@ -23,18 +18,13 @@ import org.tamberlane.http.tls.TlsServer;
 /** The listening socket, which one worker's polls watch. */
 public final class Acceptor {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
-    private static final int ACCEPT_QUEUE = 16_384;
     /** How far the count may pass the cap, while dropped sockets are being read to their end. */
     private static final int CLOSING_SOCKETS = 32;
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int ECONNABORTED = 103;
-    private static final int SOL_SOCKET = 1;
-    private static final int SO_ATTACH_FILTER = 26;
-    private static final long BPF_RETURN_ZERO = 0x06;
 
-    private final Socket listener;
-    private final InetSocketAddress address;
+    private final ListeningSocket listener;
     private final OpenSockets open = new OpenSockets();
     private final SocketClock clock = new SocketClock(System.nanoTime());
     private final @Nullable TlsServer tls;
@@ -50,27 +40,15 @@ public final class Acceptor {
         this.tls = tls;
         this.cap = cap;
         this.next = next;
-        Epoll.ensureAvailability();
-        listener = Boolean.getBoolean("v4") ? Socket.newSocketStream(io.netty.channel.socket.SocketProtocolFamily.INET) : Socket.newSocketStream();
-        if (Boolean.getBoolean("reno")) { Libc.setOption(fd(), 6, 13, Arena.global().allocateFrom("reno")); }
-        try {
-            listener.setReuseAddress(true);
-            listener.setTcpNoDelay(true); // Accepted sockets inherit it.
-            listener.bind(wanted);
-            listener.listen(ACCEPT_QUEUE);
-        } catch (IOException e) {
-            listener.close();
-            throw new IOException("cannot listen on " + wanted + ": " + e.getMessage(), e);
-        }
-        address = listener.localAddress();
+        listener = ListeningSocket.open(wanted);
     }
 
     public InetSocketAddress address() {
-        return address;
+        return listener.address();
     }
 
     public int fd() {
-        return listener.intValue();
+        return listener.fd();
     }
 
     public int openSockets() {
@@ -79,7 +57,7 @@ public final class Acceptor {
 
     /** Call it before each poll. After a pause it watches again. */
     public void resume(SocketThread thread, long nowNanos) {
-        if (!watched && nowNanos - retryNanos >= 0 && listener.isOpen()) {
+        if (!watched && nowNanos - retryNanos >= 0) {
             setWatched(thread, true);
         }
     }
@@ -111,7 +89,7 @@ public final class Acceptor {
             next.accept(socket);
         } else if (fd != -Libc.EAGAIN && fd != -ECONNABORTED) {
             if (!failing) {
-                LOG.warn("Cannot accept connections, probably for lack of files: errno {}", -fd);
+                LOG.warn("Cannot accept connections: {}", Libc.describe(fd));
             }
             failing = true;
             open.dropDownTo(open.count() - CLOSING_SOCKETS);
@@ -133,24 +111,9 @@ public final class Acceptor {
 
     /** Stops listening. Closing would reset the connections in the kernel's queue, which may hold wins, so it accepts those first. */
     public void close(SocketThread thread) {
-        if (!listener.isOpen()) {
-            return;
-        }
-        ignoreNewConnections();
+        listener.ignoreNewConnections();
         while (acceptOne(thread)) {}
         setWatched(thread, false);
-        try {
-            listener.close();
-        } catch (IOException e) {
-            LOG.warn("Cannot close the listening socket: {}", e.getMessage());
-        }
-    }
-
-    /** Attaches a filter that drops every packet for the listening socket. Sockets that it has made keep theirs. */
-    private void ignoreNewConnections() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment program = arena.allocateFrom(JAVA_LONG, BPF_RETURN_ZERO);
-            Libc.setOption(fd(), SOL_SOCKET, SO_ATTACH_FILTER, arena.allocateFrom(JAVA_LONG, 1, program.address()));
-        }
+        Libc.close(fd());
     }
 }

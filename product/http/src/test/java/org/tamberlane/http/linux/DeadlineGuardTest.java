@@ -3,15 +3,13 @@ package org.tamberlane.http.linux;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -20,29 +18,28 @@ import org.junit.jupiter.api.Test;
 
 class DeadlineGuardTest {
     private DeadlineGuard guard;
-    private FileDescriptor sender;
-    private java.net.Socket receiver;
+    private int sender;
+    private Socket receiver;
 
     @BeforeEach
     void connect() throws IOException {
         Optional<IoUring> plain = IoUring.open();
         assumeTrue(plain.isPresent(), "this kernel offers no io_uring");
         plain.get().close();
-        Epoll.ensureAvailability();
         guard = DeadlineGuard.open().orElseThrow();
-        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Socket socket = Socket.newSocketStream();
-            socket.connect(server.getLocalSocketAddress());
-            sender = socket;
-            receiver = server.accept();
-        }
+        var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        receiver = new Socket(server.address().getAddress(), server.address().getPort());
+        do {
+            sender = Libc.accept(server.fd());
+        } while (sender == -Libc.EAGAIN);
+        Libc.close(server.fd());
     }
 
     @AfterEach
     void close() throws IOException {
         if (guard != null) {
             guard.close();
-            sender.close();
+            Libc.close(sender);
             receiver.close();
         }
     }
@@ -75,9 +72,8 @@ class DeadlineGuardTest {
         long thaw = inMillis(60);
         guard.freezeAfterLastCheck(() -> DeadlineGuard.sleepUntil(thaw));
         assertThat(send(inMillis(60_000), 7)).isEqualTo(1);
-        sender.close();
+        Libc.shutdown(sender, Libc.SHUT_WR);
         assertThat(receiver.getInputStream().readAllBytes()).containsExactly(7);
-        sender = Socket.newSocketStream();
     }
 
     @Test
@@ -100,8 +96,7 @@ class DeadlineGuardTest {
     }
 
     private int send(long deadlineNanos, MemorySegment bytes) {
-        return guard.sendBefore(
-                deadlineNanos, System.nanoTime(), sender.intValue(), bytes.address(), (int) bytes.byteSize());
+        return guard.sendBefore(deadlineNanos, System.nanoTime(), sender, bytes.address(), (int) bytes.byteSize());
     }
 
     private static long inMillis(long millis) {
