@@ -52,6 +52,7 @@ class SimulationTest {
         "ODD_MIDNIGHT, 30, RESTORES",
         "WINDOWS, 40, EXPIRED_LEASES",
         "OVERLOAD, 3, WINS_SPOOLED",
+        "STARVED, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",
         "MANY_DAYS, 3, WINS",
         "SILENT_EXCHANGE, 4, FAULTS"

@@ -26,8 +26,8 @@ import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
 
 /**
- * Every bid wins, at a ledger that can commit only so many notices. First the requests would bring three to ten
- * times that many, for one campaign or hundreds, and perhaps under a short win window. Then they fall to half of it, and a region is cut off until its spools hold seconds of the ledger's work.
+ * Every bid wins, at a ledger that can commit only so many notices. First the requests would bring three times that many.
+ * Then they fall to half of it, and a region is cut off until its spools hold seconds of the ledger's work.
  */
 final class OverloadScript extends Script implements Observer {
     private static final long STEP_MILLIS = 10;
@@ -44,7 +44,6 @@ final class OverloadScript extends Script implements Observer {
     private static final long CUT_MILLIS = 2_000;
     private static final long LONGEST_GAP_MILLIS = 250;
     private static final long RETRY_MILLIS = 1_000;
-    private static final long LARGE_CAPACITY = 6_000;
     private static final int REAL_SEGMENT_WINS = 8_000;
 
     /** Brokers and ledger nodes read notices this many times as fast as the ledger commits them. */
@@ -75,25 +74,33 @@ final class OverloadScript extends Script implements Observer {
     private long refused;
 
     OverloadScript(Setup setup) {
-        super(setup, layout(setup));
+        this(setup, false);
+    }
+
+    /** A far slower ledger, up to ten times the load, and perhaps many campaigns and a short win window. */
+    static OverloadScript starved(Setup setup) {
+        return new OverloadScript(setup, true);
+    }
+
+    private OverloadScript(Setup setup, boolean starved) {
+        super(setup, layout(setup, starved));
         shard = world.shards().getFirst();
-        capacity = dice.chance(0.4) ? dice.between(LARGE_CAPACITY, 10_000) : dice.spread(800, LARGE_CAPACITY);
-        overload = dice.chance(0.5) ? 3 : 10;
-        int count = dice.chance(0.5) ? 1 : (int) (capacity / 20);
-        winners =
-                IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
-        hasMoneyInTime = count == 1 && capacity >= LARGE_CAPACITY;
+        capacity = starved ? dice.spread(800, 6_000) : dice.between(6_000, 10_000);
+        overload = starved && dice.chance(0.7) ? 10 : 3;
+        int count = starved && dice.chance(0.5) ? (int) (capacity / 20) : 1;
+        winners = IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
+        hasMoneyInTime = !starved;
         longestNoticeDelayMillis = dice.between(500, 4_000);
         world.observe(this);
     }
 
-    private static Layout layout(Setup setup) {
+    private static Layout layout(Setup setup, boolean starved) {
         var geography = Geography.random(
                 4,
                 2,
                 Math.max(4, setup.biddersOr(setup.dice().count(4, 40))),
                 setup.dice().seed());
-        var settings = setup.dice().chance(0.5) ? BooksSettings.DEFAULT : new BooksSettings(10_000, 600_000, 92);
+        var settings = starved && setup.dice().chance(0.5) ? new BooksSettings(10_000, 600_000, 92) : BooksSettings.DEFAULT;
         return new Layout(geography, 1, 20, 10, NOON_MILLIS, settings);
     }
 

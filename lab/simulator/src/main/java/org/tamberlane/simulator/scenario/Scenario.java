@@ -4,7 +4,8 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(826, FaultScript::new),
+    FAULTS(825, FaultScript::new),
+    STARVED(1, OverloadScript::starved),
     OVERLOAD(1, OverloadScript::new),
     GAPS(80, GapScript::new),
     RESTORES(38, RestoreScript::new),

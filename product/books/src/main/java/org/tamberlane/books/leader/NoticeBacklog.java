@@ -25,6 +25,9 @@ final class NoticeBacklog {
     /** They come every 20 ms then. */
     private static final int BEHIND_AFTER_ENTRIES = 10;
 
+    /** A few seconds. If senders went back to full reports and claims sooner, those would keep the wins from it. */
+    private static final int CAUGHT_UP_AFTER_ENTRIES = 30;
+
     record BatchId(String peer, long number) {
         BatchId(Command.Settle batch) {
             this(batch.peer(), batch.notices().batch());
@@ -42,6 +45,8 @@ final class NoticeBacklog {
 
     /** How many entries in a row have left new wins behind. */
     private int entriesBehind;
+
+    private int entriesSinceBehind = CAUGHT_UP_AFTER_ENTRIES;
 
     NoticeBacklog(ShardState state) {
         this.state = state;
@@ -70,7 +75,7 @@ final class NoticeBacklog {
                 all.batch(),
                 all.receipts(),
                 all.repeats(),
-                entriesBehind == BEHIND_AFTER_ENTRIES,
+                entriesSinceBehind < CAUGHT_UP_AFTER_ENTRIES,
                 usualMillis);
     }
 
@@ -105,6 +110,7 @@ final class NoticeBacklog {
             taken += size;
         }
         entriesBehind = wins.isEmpty() ? 0 : Math.min(entriesBehind + 1, BEHIND_AFTER_ENTRIES);
+        entriesSinceBehind = entriesBehind == BEHIND_AFTER_ENTRIES ? 0 : Math.min(entriesSinceBehind + 1, CAUGHT_UP_AFTER_ENTRIES);
         return taken;
     }
 

@@ -18,11 +18,11 @@ final class BidThrottle {
     /** Each further wait of this length divides the share by e at once. */
     private static final double STEP_SECONDS = 3;
 
-    /** A wait above this goes on lowering the share, and one below raises it. */
+    /** A wait above this goes on lowering the share, and one below raises it. A long one acts faster. */
     private static final double AIMED_SECONDS = 2;
 
     private static final double SETTLING_SECONDS = 20;
-    private static final double RELEASE_PER_SECOND = 0.1;
+    private static final double RELEASE_PER_SECOND = 0.12;
 
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
@@ -98,9 +98,9 @@ final class BidThrottle {
             latestWaitSeconds = 0;
         }
         waitSeconds += (latestWaitSeconds - waitSeconds) * Math.min(1, seconds / SMOOTHING_SECONDS);
-        double change = waitSeconds < UNQUEUED_SECONDS
+        double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
                 ? -RELEASE_PER_SECOND
-                : (waitSeconds - AIMED_SECONDS) / STEP_SECONDS / SETTLING_SECONDS;
+                : (waitSeconds - AIMED_SECONDS) / STEP_SECONDS / SETTLING_SECONDS * Math.max(1, waitSeconds / STEP_SECONDS);
         lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
     }

@@ -226,7 +226,7 @@ public final class NoticeCommitter {
             pending.countInto(due);
             wins.countInto(due);
         }
-        int perSecond = Math.min(wins.sender.perSecondIfBehind(tickNanos), forwarder.perSecondIfFull(tickNanos));
+        int perSecond = Math.min(wins.sender.perSecondIfSlow(tickNanos), forwarder.perSecondIfSlow(tickNanos));
         int mostListed = Math.clamp(perSecond / WINS_A_SECOND_PER_LISTED, LEAST_LISTED, Claims.MOST_LISTED);
         claims.send(stampMillis, due.byTaker(), mostListed, pending.knowsInherited(), tickNanos);
     }

@@ -37,6 +37,9 @@ public final class NoticeSender<T> {
     /** With the window full or the ledger behind there is a queue ahead, in which older wins go first. */
     private static final long BUSY_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** When fewer are slow, that says nothing of how many the ledger can take. */
+    private static final int MANY = 32;
+
     private static final class Sent<T> {
         final Notices message;
         final T item;
@@ -77,6 +80,7 @@ public final class NoticeSender<T> {
     private long tookNanos;
     private int perSecond;
     private boolean behind;
+    private boolean slow;
 
     /** {@code firstId} must differ between lanes and runs, so that a receipt for another matches nothing. */
     public NoticeSender(int shard, Outbox outbox, SendWindow.Step step, long firstId, long nowNanos) {
@@ -116,6 +120,7 @@ public final class NoticeSender<T> {
         answeredNanos = nowNanos;
         perSecond = (int) (sent.underWayThen * 1e9 / tookNanos);
         behind = message.behind();
+        slow = behind || (tookNanos >= REPEAT_NANOS && sent.underWayThen >= MANY);
         return sent.item;
     }
 
@@ -156,9 +161,9 @@ public final class NoticeSender<T> {
         return behind && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
     }
 
-    /** The same, if the window is full. */
-    int perSecondIfFull(long nowNanos) {
-        return !hasRoom() && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
+    /** The same, if lately they were many and slow for any reason. */
+    int perSecondIfSlow(long nowNanos) {
+        return slow && nowNanos - answeredNanos < LINGER_NANOS ? perSecond : Integer.MAX_VALUE;
     }
 
     /** Whether receipts are coming, however far behind. */
