@@ -1,5 +1,7 @@
 # More wins than the ledger can commit
 
+[Windows sized by time alone](send-windows.md) has replaced the fixed counts below, and the rule for a step's usual time.
+
 ## The problem
 
 On separate machines, 252 bidders sent 350,000 wins a second to a ledger that could commit 138,000. Within 20 s it acknowledged none. Bidding mostly stopped,

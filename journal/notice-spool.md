@@ -1,5 +1,7 @@
 # Notices that the ledger does not commit
 
+The spool's files and its time-out are as below. [Pending wins](pending-wins.md) has replaced the way that wins reach it and leave it.
+
 **Problem.** A win is acknowledged only once a quorum has it. Some exchanges never retry a 503, so a region that is cut off
 must keep its wins itself.
 

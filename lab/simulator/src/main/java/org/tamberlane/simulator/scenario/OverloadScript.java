@@ -88,7 +88,8 @@ final class OverloadScript extends Script implements Observer {
         capacity = starved ? dice.spread(800, 6_000) : dice.between(6_000, 10_000);
         overload = starved && dice.chance(0.7) ? 10 : 3;
         int count = starved && dice.chance(0.5) ? (int) (capacity / 20) : 1;
-        winners = IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
+        winners =
+                IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
         hasMoneyInTime = !starved;
         longestNoticeDelayMillis = dice.between(500, 4_000);
         world.observe(this);
@@ -100,7 +101,8 @@ final class OverloadScript extends Script implements Observer {
                 2,
                 Math.max(4, setup.biddersOr(setup.dice().count(4, 40))),
                 setup.dice().seed());
-        var settings = starved && setup.dice().chance(0.5) ? new BooksSettings(10_000, 600_000, 92) : BooksSettings.DEFAULT;
+        var settings =
+                starved && setup.dice().chance(0.5) ? new BooksSettings(10_000, 600_000, 92) : BooksSettings.DEFAULT;
         return new Layout(geography, 1, 20, 10, NOON_MILLIS, settings);
     }
 

@@ -110,7 +110,8 @@ final class NoticeBacklog {
             taken += size;
         }
         entriesBehind = wins.isEmpty() ? 0 : Math.min(entriesBehind + 1, BEHIND_AFTER_ENTRIES);
-        entriesSinceBehind = entriesBehind == BEHIND_AFTER_ENTRIES ? 0 : Math.min(entriesSinceBehind + 1, CAUGHT_UP_AFTER_ENTRIES);
+        entriesSinceBehind =
+                entriesBehind == BEHIND_AFTER_ENTRIES ? 0 : Math.min(entriesSinceBehind + 1, CAUGHT_UP_AFTER_ENTRIES);
         return taken;
     }
 
