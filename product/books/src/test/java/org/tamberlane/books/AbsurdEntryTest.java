@@ -30,6 +30,7 @@ import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
 
 /** Whatever the log holds, the books apply or refuse it, go on working, and can be read back from a snapshot. */
@@ -134,7 +135,7 @@ class AbsurdEntryTest {
                 new Command.OpenLease("broker", new Message.Open(0, 2, "broker", "east")),
                 new Command.Renew("broker", renewal, List.of(new Allotment(0, 1, 8 * Story.DOLLAR, Long.MAX_VALUE))),
                 new Command.MarkScarce(0, 1, true),
-                new Command.SetStanding(0, 1, 12),
+                new Command.SetStanding(0, 1, new Standing(12, 300, 40)),
                 new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5, 6)),
                 new Command.Recall(0, 1),
                 new Command.Keep(claims),

@@ -12,12 +12,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Standing;
 
 /** A bid costs a dollar here. */
 class StandingBidsTest {
     private final Story story = new Story(1_000_000);
     private final Story.Holder broker = story.holder();
     private DemandPacer pacer = new DemandPacer();
+
+    /** As the brokers have it. */
+    private int counted;
 
     @ParameterizedTest
     @CsvSource({"50, 1", "300, 2", "1000, 6", "2000, 12", "40000, 64", "1000000, 512"})
@@ -38,14 +42,15 @@ class StandingBidsTest {
     }
 
     @Test
-    void aFleetThatStartsOneByOneChangesItAFewTimes() {
+    void aFleetThatStartsOneByOneChangesNoListing() {
         story.put(Story.campaign(40_000));
-        List<Integer> changes = new ArrayList<>();
+        assertThat(pace(2_000, 0)).hasSize(1);
+        List<Integer> kept = new ArrayList<>();
         for (int bidders = 1; bidders <= 600; bidders++) {
-            changes.addAll(pace(100, bidders));
+            assertThat(pace(100, bidders)).isEmpty();
+            kept.add(standingBids());
         }
-        assertThat(changes).containsExactly(64, 32, 16, 12);
-        assertThat(pace(5_000, 680)).isEmpty();
+        assertThat(kept.stream().distinct()).endsWith(64, 32, 16, 12);
     }
 
     @Test
@@ -54,7 +59,9 @@ class StandingBidsTest {
         pace(2_000, 100);
         assertThat(pace(900, 200)).isEmpty();
         assertThat(pace(2_000, 100)).isEmpty();
-        assertThat(pace(2_000, 200)).containsExactly(32);
+        assertThat(standingBids()).isEqualTo(64);
+        pace(2_000, 200);
+        assertThat(standingBids()).isEqualTo(32);
     }
 
     @Test
@@ -62,7 +69,7 @@ class StandingBidsTest {
         pace(2_000, 100);
         int generation = story.book().listing().generation();
         story.apply(new Command.MarkScarce(0, generation, true));
-        story.apply(new Command.SetStanding(0, generation, 64));
+        story.apply(new Command.SetStanding(0, generation, new Standing(64, 0, 0)));
         assertThat(standingBids()).isOne();
     }
 
@@ -79,12 +86,15 @@ class StandingBidsTest {
 
     /** Returns the standing bids that were set meanwhile. */
     private List<Integer> pace(long millis, int bidders) {
-        var renewal = new Renewal(0, broker.lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders);
+        var renewal = new Renewal(
+                0, broker.lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders, false);
         List<Integer> changes = new ArrayList<>();
         for (long left = millis; left > 0; left -= 100) {
             story.pass(100, broker);
             pacer.propose(story.books.state(), story.books.state().lease(broker.lease), renewal);
-            for (Command command : pacer.review(story.books.state())) {
+            List<Command> commands = pacer.review(story.books.state());
+            counted = pacer.bidders() > 0 ? pacer.bidders() : counted;
+            for (Command command : commands) {
                 story.apply(command);
                 changes.add(standingBids());
             }
@@ -93,6 +103,6 @@ class StandingBidsTest {
     }
 
     private int standingBids() {
-        return story.book().listing().standingBids();
+        return story.book().listing().standing().bidsAt(counted);
     }
 }

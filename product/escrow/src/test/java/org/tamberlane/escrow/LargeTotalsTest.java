@@ -3,7 +3,7 @@ package org.tamberlane.escrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.tamberlane.escrow.wallet.Slice;
+import org.tamberlane.escrow.wallet.Permit;
 
 /** Lost bids are leased again and again, so an account's running totals pass any bound. */
 class LargeTotalsTest {
@@ -41,9 +41,10 @@ class LargeTotalsTest {
 
     private void bidFor(long millis) {
         for (int request = 0; request < 500; request++) {
-            Slice slice = rig.wallet.permit().reserve(0, Rig.REVISION, LARGE_BID);
-            if (slice != null) {
-                slice.commit(LARGE_BID);
+            Permit permit = rig.wallet.permit();
+            int row = permit.reserve(0, Rig.REVISION, LARGE_BID);
+            if (row != Permit.REFUSED) {
+                permit.commit(row, LARGE_BID, 0);
                 bids++;
             }
         }

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Definition;
-import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
-import org.tamberlane.escrow.wallet.Slice;
+import org.tamberlane.escrow.message.Standing;
+import org.tamberlane.escrow.wallet.Permit;
 
 class LeasingTest {
     private final Rig rig = new Rig();
@@ -40,7 +40,9 @@ class LeasingTest {
         assertThat(rig.wallet.isSettled(rig.nowNanos)).isTrue();
 
         rig.listMore(40_000);
-        rig.run(800);
+        rig.run(5_000);
+        assertThat(IntStream.rangeClosed(1, 40_000)).allMatch(rig::bid);
+        rig.run(110);
         assertThat(rig.wallet.isSettled(rig.nowNanos)).isFalse();
         rig.run(15_000);
         assertThat(rig.wallet.isSettled(rig.nowNanos)).isTrue();
@@ -65,20 +67,42 @@ class LeasingTest {
     }
 
     @Test
-    void aBrokerOpensOnlyAsManyLeasesAsItHasTimeToFill() {
-        rig.listMore(40_000);
-        rig.run(15_000);
+    void aBrokerOpensALeaseForEachOfACrowdAndNoneForARepeat() {
         Broker broker = rig.brokers.get("b");
         int before = broker.bidderLeases();
-
-        for (int nonce = 0; nonce < 600; nonce++) {
-            broker.fromBidder("crowd", new Message.Open(0, nonce, "crowd", "here"), rig.nowNanos);
+        for (int open = 0; open < 1_200; open++) {
+            broker.fromBidder("crowd", new Message.Open(0, open % 600, "crowd", "here"), rig.nowNanos);
         }
-        assertThat(broker.bidderLeases() - before).isEqualTo(10);
+        assertThat(broker.bidderLeases() - before).isEqualTo(600);
+    }
 
+    @Test
+    void standingMoneyComesWithNoReport() {
+        rig.lost = hop -> !hop.withLedger()
+                && hop.message() instanceof Message.Renewal renewal
+                && !renewal.reports().isEmpty();
+        rig.listMore(40_000);
+        rig.run(3_000);
+        rig.listStanding(7, 64);
+        rig.run(1_000);
+        assertThat(IntStream.rangeClosed(0, 40_000)).allMatch(rig::bid);
+        assertThat(IntStream.range(0, 100).filter(_ -> rig.bid(7))).hasSize(63);
+    }
+
+    @Test
+    void aGrantInAGenerationThatTheBidderNeverSawGoesBack() {
+        rig.lost = hop -> !hop.withLedger() && hop.message() instanceof Message.Reply;
+        rig.list(2, true);
         rig.run(500);
-        broker.fromBidder("crowd", new Message.Open(0, 600, "crowd", "here"), rig.nowNanos);
-        assertThat(broker.bidderLeases() - before).isEqualTo(11);
+        rig.list(3, false);
+        rig.run(150);
+        assertThat(rig.unspentNanoUsd()).isGreaterThanOrEqualTo(2 * BID);
+        rig.lost = hop -> false;
+        long lease = rig.wallet.permit().lease();
+        rig.run(1_000);
+        assertThat(rig.wallet.permit().lease()).isEqualTo(lease);
+        assertThat(rig.unspentNanoUsd()).isZero();
+        assertThat(rig.usedNanoUsd).isZero();
     }
 
     @Test
@@ -103,6 +127,8 @@ class LeasingTest {
 
     @Test
     void aDrySliceAsksAgainWhenItsBrokerAcknowledgedALargeWantWithoutHearingIt() {
+        rig.listStanding(1, Standing.MOST_BIDS);
+        rig.run(1_000);
         rig.lost = hop -> {
             if (hop.withLedger() || !(hop.message() instanceof Message.Renewal renewal)) {
                 return false;
@@ -118,12 +144,13 @@ class LeasingTest {
                     renewal.watermarkMillis(),
                     List.of(),
                     renewal.key(),
-                    renewal.bidders());
+                    renewal.bidders(),
+                    true);
             rig.brokers.get(hop.broker()).fromBidder("bidder", copy, rig.nowNanos);
             return true;
         };
-        rig.listStanding(1, Listing.MOST_STANDING_BIDS);
-        rig.run(1_000);
+        assertThat(IntStream.range(0, Standing.MOST_BIDS)).allMatch(_ -> rig.bid(1));
+        rig.run(10_000);
         // These make the want urgent, which is news once only.
         assertThat(IntStream.range(0, 2).filter(_ -> rig.bid(1))).isEmpty();
         rig.run(300);
@@ -174,16 +201,16 @@ class LeasingTest {
 
     @Test
     void anOutdatedDefinitionGetsNoMoney() {
-        assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNull();
+        assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNegative();
         assertThat(rig.wallet.permit().isSuperseded(0, REVISION - 1)).isTrue();
         assertThat(rig.wallet.permit().isSuperseded(0, REVISION)).isFalse();
     }
 
     @Test
     void anImpressionWorthManyBidsIsCoveredNextTime() {
-        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNull();
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNegative();
         rig.run(60_000);
-        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNotNull();
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNotNegative();
     }
 
     @Test
@@ -201,11 +228,12 @@ class LeasingTest {
 
     @Test
     void aReservationIsNeitherUsedNorReturnedUntilItsSendIsDecided() {
-        Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
+        Permit permit = rig.wallet.permit();
+        int row = permit.reserve(0, REVISION, BID);
         rig.list(2, false);
         rig.run(6_000);
         assertThat(rig.unspentNanoUsd()).isEqualTo(BID);
-        slice.cancel(BID);
+        permit.cancel(row, BID);
         rig.run(1_000);
         assertThat(rig.unspentNanoUsd()).isZero();
         assertThat(rig.usedNanoUsd).isZero();
@@ -285,9 +313,10 @@ class LeasingTest {
         rig.brokers.get("a").drain(rig.nowNanos);
         for (int step = 0; step < 200; step++) {
             rig.run(10);
-            Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
-            assertThat(slice).isNotNull();
-            slice.cancel(BID);
+            Permit permit = rig.wallet.permit();
+            int row = permit.reserve(0, REVISION, BID);
+            assertThat(row).isNotNegative();
+            permit.cancel(row, BID);
         }
         assertThat(rig.brokers.get("a").isDrained()).isTrue();
         assertThat(rig.usedNanoUsd).isZero();
@@ -301,12 +330,13 @@ class LeasingTest {
         for (int i = 0; i < 3; i++) {
             threads.add(Thread.ofPlatform().start(() -> {
                 for (long turn = 0; !stop.get(); turn++) {
-                    Slice slice = rig.wallet.permit().reserve(0, REVISION, BID);
-                    if (slice != null && turn % 3 == 0) {
-                        slice.cancel(BID);
-                    } else if (slice != null) {
+                    Permit permit = rig.wallet.permit();
+                    int row = permit.reserve(0, REVISION, BID);
+                    if (row != Permit.REFUSED && turn % 3 == 0) {
+                        permit.cancel(row, BID);
+                    } else if (row != Permit.REFUSED) {
                         committed.addAndGet(BID);
-                        slice.commit(BID);
+                        permit.commit(row, BID, 0);
                     }
                 }
             }));

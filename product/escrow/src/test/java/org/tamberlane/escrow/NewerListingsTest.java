@@ -51,7 +51,8 @@ class NewerListingsTest {
                 last.watermarkMillis(),
                 List.of(new Report(campaign, generation, 0, 0, Rig.BID, false, 0)),
                 last.key(),
-                last.bidders());
+                last.bidders(),
+                true);
         List<Message> answers = new ArrayList<>();
         rig.lost = hop -> hop.withLedger() || answers.add(hop.message());
 

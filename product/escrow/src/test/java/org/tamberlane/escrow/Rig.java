@@ -17,9 +17,11 @@ import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
+import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
@@ -97,18 +99,20 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     }
 
     void list(int generation, boolean open) {
-        listings.add(
-                new Listing(listings.lastSequence() + 1, 0, generation, 0, open, REVISION, bidNanoUsd, false, 0, 1));
+        listings.add(new Listing(
+                listings.lastSequence() + 1, 0, generation, 0, open, REVISION, bidNanoUsd, false, 0, Standing.ONE));
     }
 
     void listMore(int campaigns) {
         for (int campaign = 1; campaign <= campaigns; campaign++) {
-            listings.add(new Listing(listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, 1));
+            listings.add(new Listing(
+                    listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, Standing.ONE));
         }
     }
 
     void listStanding(int campaign, int bids) {
-        listings.add(new Listing(listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, bids));
+        listings.add(new Listing(
+                listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, new Standing(bids, 0, 0)));
     }
 
     void run(long millis) {
@@ -133,11 +137,11 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
 
     boolean bid(int campaign) {
         var permit = wallet.permit();
-        var slice = permit.isValid(nowNanos) ? permit.reserve(campaign, REVISION, BID) : null;
-        if (slice != null) {
-            slice.commit(BID);
+        int row = permit.isValid(nowNanos) ? permit.reserve(campaign, REVISION, BID) : Permit.REFUSED;
+        if (row != Permit.REFUSED) {
+            permit.commit(row, BID, 0);
         }
-        return slice != null;
+        return row != Permit.REFUSED;
     }
 
     long unspentNanoUsd() {

@@ -20,6 +20,7 @@ import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Meter;
+import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.bench.rig.Rig;
 import org.tamberlane.bench.rig.Traffic;
 import org.tamberlane.bidder.fleet.Uplink;
@@ -147,8 +148,12 @@ public final class FleetRun {
                         >= FUNDED_SHARE * workload.campaigns();
     }
 
-    private double leasesOpened() {
-        return 0;
+    private double leasesOpened() throws IOException {
+        double sum = 0;
+        for (ClusterFile.Node broker : nodes("broker")) {
+            sum += Metrics.sum(broker, "tamberlane_broker_opened_leases_total");
+        }
+        return sum;
     }
 
     private static double cpuSeconds(String role, Reading before, Reading after) {

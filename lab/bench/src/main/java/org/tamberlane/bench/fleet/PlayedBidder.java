@@ -13,7 +13,6 @@ import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.wallet.Permit;
-import org.tamberlane.escrow.wallet.Slice;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.node.config.BidderConfig;
@@ -102,19 +101,19 @@ final class PlayedBidder implements Wallet.Listener {
     private void bid(Permit permit, long nowNanos) {
         for (int tried = 0; tried < CAMPAIGNS_TRIED; tried++) {
             int campaign = (int) (prices.length * Math.pow(random.nextDouble(), 4));
-            Slice slice = permit.isWorthTrying(campaign)
+            int row = permit.isWorthTrying(campaign)
                     ? permit.reserve(campaign, revisions[campaign], prices[campaign])
-                    : null;
-            if (slice != null) {
-                slice.commit(prices[campaign]);
+                    : Permit.REFUSED;
+            if (row != Permit.REFUSED) {
                 counts.bids.increment();
-                settle(permit, slice, nextNumber++, nowNanos);
+                settle(permit, campaign, row, nextNumber++, nowNanos);
+                permit.commit(row, prices[campaign], 0);
                 return;
             }
         }
     }
 
-    private void settle(Permit permit, Slice slice, long number, long nowNanos) {
+    private void settle(Permit permit, int campaign, int row, long number, long nowNanos) {
         boolean won = random.nextDouble() < workload.winShare();
         if (!won && random.nextDouble() >= workload.finalLossesShare()) {
             return;
@@ -122,14 +121,14 @@ final class PlayedBidder implements Wallet.Listener {
         long wallMillis = System.currentTimeMillis();
         var bid = new Bid(
                 0,
-                slice.campaign,
-                slice.generation,
-                slice.day(),
+                campaign,
+                permit.generation(row),
+                permit.day(row, wallMillis),
                 permit.lease(),
                 0,
                 number,
                 permit.stampMillis(),
-                prices[slice.campaign],
+                prices[campaign],
                 ONE_IN_MILLIONTHS,
                 wallMillis,
                 "default",

@@ -3,6 +3,7 @@ package org.tamberlane.bench.ledger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -11,15 +12,19 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.lease.Holder;
+import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message.Opened;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.table.Rows;
 
 /** A broker's lease on one shard, and the bids of its 75 bidders. A few campaigns make most of them. */
-final class PlayedLease extends Holder<PlayedLease.Pool> {
+final class PlayedLease extends Holder<HeldAccount> {
     private static final int BIDDERS = 75;
     private static final int THREADS = 2;
     private static final int MOST_REPORTS = 20_000;
@@ -30,25 +35,22 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
     /** Notices come this long after their bids at most, and so mix their stamps and numbers. */
     private static final int MOST_DELAY_MILLIS = 2_000;
 
-    static final class Pool extends HeldAccount {
-        long reportNanos;
-        boolean awaitsReport;
-
-        Pool(Listing listing) {
-            super(listing);
-        }
-    }
+    private record Due(int row, long nanos) {}
 
     private final int shard;
     private final SplittableRandom random;
-    private final Queue<Pool> unreported = new ArrayDeque<>();
+    private final Queue<Due> unreported = new ArrayDeque<>();
     private final long[] takers;
     private final long[] noticesBySource = new long[BIDDERS * THREADS];
-    private long listingsSeen;
-    private int campaigns;
 
     PlayedLease(int shard, long lease, long key, long nowNanos) {
-        super(shard, lease, key, MOST_REPORTS, Terms.BROKER_PERMIT_MILLIS, nowNanos);
+        super(
+                new Opened(shard, key, lease),
+                new Feed<>(),
+                new Rows(HeldAccount.HELD_WIDTH),
+                HeldAccount::new,
+                Terms.BROKER_PERMIT_MILLIS,
+                nowNanos);
         this.shard = shard;
         random = new SplittableRandom(key);
         takers = random.longs(BIDDERS, 1, 1L << 48).toArray();
@@ -57,20 +59,18 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
     void hear(Reply reply, long nowNanos) {
         if (accept(reply, nowNanos)) {
             for (Listing listing : takeListings()) {
-                listingsSeen = Math.max(listingsSeen, listing.sequence());
-                campaigns = Math.max(campaigns, listing.campaign() + 1);
-                list(listing, nowNanos);
+                if (listings.add(listing)) {
+                    list(listing, nowNanos);
+                }
             }
         }
     }
 
     Renewal nextRenewal(long nowNanos) {
-        while (!unreported.isEmpty() && nowNanos - unreported.element().reportNanos >= 0) {
-            Pool pool = unreported.remove();
-            pool.awaitsReport = false;
-            onListed(pool, nowNanos);
+        while (!unreported.isEmpty() && nowNanos - unreported.element().nanos >= 0) {
+            refill(accounts.at(unreported.remove().row));
         }
-        return renew(listingsSeen, false, nowNanos);
+        return renew(false, MOST_REPORTS, BIDDERS, false, nowNanos);
     }
 
     /** Leaves out the bids that find no money. */
@@ -79,27 +79,31 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
         long wallMillis = System.currentTimeMillis();
         for (int i = 0; i < count && nowNanos - permitUntilNanos() < 0; i++) {
             double skew = random.nextDouble();
-            Pool pool = spend(current((int) (campaigns * skew * skew * skew * skew)), nowNanos);
-            if (pool != null) {
-                notices.add(notice(kind, pool.listing(), wallMillis));
+            int campaign = (int) (listings.campaignCount() * skew * skew * skew * skew);
+            if (spend(accounts.current(campaign), nowNanos)) {
+                notices.add(notice(kind, Objects.requireNonNull(listings.get(campaign)), wallMillis));
             }
         }
         return notices;
     }
 
-    private @Nullable Pool spend(@Nullable Pool pool, long nowNanos) {
-        if (pool == null
-                || pool.unspentNanoUsd() < BIDS_PER_NOTICE * pool.listing().bidNanoUsd()) {
-            return null;
+    private boolean spend(@Nullable HeldAccount pool, long nowNanos) {
+        if (pool == null || pool.unspentNanoUsd() < BIDS_PER_NOTICE * pool.get(HeldAccount.BID)) {
+            return false;
         }
-        pool.usedNanoUsd += BIDS_PER_NOTICE * pool.listing().bidNanoUsd();
-        pool.usedStampMillis = stampMillis();
-        if (!pool.awaitsReport) {
-            pool.awaitsReport = true;
-            pool.reportNanos = nowNanos + REPORT_NANOS;
-            unreported.add(pool);
+        if (pool.unreportedNanoUsd() == 0) {
+            unreported.add(new Due(pool.row, nowNanos + REPORT_NANOS));
         }
-        return pool;
+        pool.add(Totals.USED, BIDS_PER_NOTICE * pool.get(HeldAccount.BID));
+        pool.set(HeldAccount.USED_STAMP, stampMillis());
+        return true;
+    }
+
+    private void refill(HeldAccount pool) {
+        if (pool.is(HeldAccount.OPEN) && !pool.is(HeldAccount.RECALLED)) {
+            pool.wantUnspent(RESERVE_BIDS * pool.get(HeldAccount.BID));
+            report(pool);
+        }
     }
 
     private Notice notice(Notice.Kind kind, Listing listing, long wallMillis) {
@@ -142,24 +146,13 @@ final class PlayedLease extends Holder<PlayedLease.Pool> {
     }
 
     @Override
-    protected Pool open(Listing listing, long nowNanos) {
-        return new Pool(listing);
+    protected void onListed(HeldAccount pool, Listing listing, long moreStandingNanoUsd, long nowNanos) {
+        refill(pool);
     }
 
     @Override
-    protected void onListed(Pool pool, long nowNanos) {
-        if (!pool.isRecalled()) {
-            pool.wantedNanoUsd =
-                    pool.usedNanoUsd + RESERVE_BIDS * pool.listing().bidNanoUsd();
-            report(pool);
-        }
-    }
+    protected void onRecalled(HeldAccount pool, long nowNanos) {}
 
     @Override
-    protected void onGranted(Pool pool, long moreNanoUsd, long nowNanos) {}
-
-    @Override
-    protected int bidders() {
-        return BIDDERS;
-    }
+    protected void onGranted(HeldAccount pool, long moreNanoUsd, long nowNanos) {}
 }

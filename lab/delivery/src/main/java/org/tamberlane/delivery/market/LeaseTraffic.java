@@ -19,7 +19,9 @@ public final class LeaseTraffic implements Observer {
 
     @Override
     public void said(Node from, Node to, Message message) {
-        if (message instanceof Message.Notices || message instanceof Message.Receipts) {
+        if (message instanceof Message.Notices
+                || message instanceof Message.Receipts
+                || message instanceof Message.BidsSent) {
             return;
         }
         messages++;

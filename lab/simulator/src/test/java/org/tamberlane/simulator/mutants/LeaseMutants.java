@@ -8,6 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of leases, periods and time. */
 final class LeaseMutants {
     private static final String LEASE = "escrow/lease/Lease";
+    private static final String BIDDER_LEASE = "escrow/broker/BidderLease";
     private static final String OUTCOMES = "books/state/Outcomes";
     private static final String CHARGES = "books/state/Charges";
     private static final String WALL_CLOCK = "books/state/WallClock";
@@ -20,9 +21,24 @@ final class LeaseMutants {
                 new Mutant(
                         "a message carries all that is unacknowledged",
                         new Edit(
-                                "escrow/lease/Changes",
+                                "escrow/lease/Unacknowledged",
                                 "return entries;",
-                                "accounts.forEach(each -> each.firstSentIn = ACKNOWLEDGED); accounts.clear(); return entries;")),
+                                "forEachRow(batches, sent::remove); batches.clear(); return entries;")),
+                new Mutant(
+                        "a broker counts what an expired bidder still had as used",
+                        new Edit(BIDDER_LEASE, "return end(true, nowNanos);", "return end(false, nowNanos);")),
+                new Mutant(
+                        "a broker lends no more than its pool has free",
+                        new Edit(
+                                "escrow/broker/Pool",
+                                "return unspentNanoUsd() - get(LENT);",
+                                "return unspentNanoUsd();")),
+                new Mutant(
+                        "a lease closes only with all its use reported",
+                        new Edit("escrow/lease/Holder", "if (closing) { reportAllUse(); }", "")),
+                new Mutant(
+                        "a row is cleared in every lease before another pool gets it",
+                        new Edit(BIDDER_LEASE, "rows.clear(row);", "")),
                 new Mutant(
                         "a reply repeats recalls until they are acknowledged",
                         new Edit(
@@ -87,8 +103,10 @@ final class LeaseMutants {
                                 "money is used only once its send can't be cancelled",
                                 new Edit(
                                         "escrow/wallet/Slice",
-                                        "committedNanoUsd - usedNanoUsd",
-                                        "grantedNanoUsd - returnedNanoUsd - availableNanoUsd - usedNanoUsd"),
+                                        "(long) ATOMIC.getVolatile(page, start + COMMITTED) - get(USED)",
+                                        "get(GRANTED) - get(RETURNED) - availableNanoUsd() - get(USED)"),
+                                new Edit(BIDDER_LEASE, "used < 0 ||", ""),
+                                new Edit(BIDDER_LEASE, "if (used > 0) {", "if (used != 0) {"),
                                 new Edit(LEASE, "used < 0 ||", ""),
                                 new Edit(LEASE, "if (used > 0 ||", "if (used != 0 ||"))
                         .under(Fault.SNAPSHOT),
@@ -99,8 +117,8 @@ final class LeaseMutants {
                                 "a holder compares grants by their difference",
                                 new Edit(
                                         "escrow/lease/Holder",
-                                        "grant.grantedNanoUsd() - account.grantedNanoUsd > 0",
-                                        "grant.grantedNanoUsd() > account.grantedNanoUsd"))
+                                        "if (more > 0) {",
+                                        "if (grant.grantedNanoUsd() > account.get(Totals.GRANTED)) {"))
                         .in(Scenario.HUGE_TOTALS),
                 new Mutant(
                                 "the ledger compares grants by their difference",

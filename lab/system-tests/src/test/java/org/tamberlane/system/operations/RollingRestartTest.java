@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -170,6 +171,12 @@ class RollingRestartTest {
         List<String> old = new ArrayList<>(
                 nodes.file().nodes().stream().map(ClusterFile.Node::name).toList());
         Collections.shuffle(old, new Random(ORDER_SEED));
+        if (from.format == Release.FORMAT) {
+            // The order of its upgrade steps. A new bidder gets no standing money from an old broker.
+            List<String> roles = List.of("ledger", "broker", "bidder");
+            old.sort(Comparator.comparingInt(
+                    name -> roles.indexOf(nodes.file().node(name).role())));
+        }
         String firstLedger =
                 old.stream().filter(name -> name.contains("ledger")).findFirst().orElseThrow();
         restart(cluster, old.removeFirst(), next);

@@ -19,7 +19,6 @@ import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
-import org.tamberlane.escrow.wallet.Slice;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /**
@@ -41,7 +40,9 @@ final class Reservations implements Buyer {
      */
     final class Held implements Reservation {
         private @Nullable Held earlier;
-        private @Nullable Slice slice;
+        private @Nullable Permit permit;
+        private int row;
+        private int delaySeconds;
         private @Nullable Source ofSource;
         private int slot;
         private int shard;
@@ -173,16 +174,16 @@ final class Reservations implements Buyer {
     /** Counts the money as used if the response was sent, and otherwise gives it back. */
     void settle(@Nullable Held money, boolean sent) {
         for (Held each = money, earlier; each != null; each = earlier) {
-            Slice slice = Objects.requireNonNull(each.slice);
+            Permit permit = Objects.requireNonNull(each.permit);
             if (sent && !each.test) {
-                slice.commit(each.nanoUsd);
+                permit.commit(each.row, each.nanoUsd, each.delaySeconds);
                 Objects.requireNonNull(each.ofSource).countBid(each.shard);
             } else {
-                slice.cancel(each.nanoUsd);
+                permit.cancel(each.row, each.nanoUsd);
                 funded.markFunded(each.slot);
             }
             earlier = each.earlier;
-            each.slice = null;
+            each.permit = null;
             each.earlier = spare;
             spare = each;
         }
@@ -214,8 +215,8 @@ final class Reservations implements Buyer {
             return null;
         }
         Permit permit = shard.permit;
-        Slice slice = permit.reserve(campaign, bid.revision(), bid.costNanoUsd());
-        if (slice == null) {
+        int row = permit.reserve(campaign, bid.revision(), bid.costNanoUsd());
+        if (row == Permit.REFUSED) {
             noteRefusal(slot, campaign, bid.revision(), permit);
             return null;
         }
@@ -226,12 +227,14 @@ final class Reservations implements Buyer {
             shard.idPrefixLease = permit.lease();
             shard.idPrefix = idPrefix(shardNumber, permit.lease(), thread).getBytes(US_ASCII);
         }
-        slice.noteDelay(bid.billingDelaySeconds());
+
         Held money = spare == null ? new Held() : spare;
         spare = money.earlier;
         money.earlier = held;
         held = money;
-        money.slice = slice;
+        money.permit = permit;
+        money.row = row;
+        money.delaySeconds = bid.billingDelaySeconds();
         money.ofSource = source;
         money.slot = slot;
         money.shard = shardNumber;
@@ -254,11 +257,11 @@ final class Reservations implements Buyer {
 
     private void describe(Bid bid, Held money) {
         Permit permit = shards[money.shard].permit;
-        Slice slice = Objects.requireNonNull(money.slice);
+
         token.shard = money.shard;
-        token.campaign = slice.campaign;
-        token.generation = slice.generation;
-        token.day = slice.listing().dayAt(wallMillis);
+        token.campaign = money.slot / shards.length;
+        token.generation = permit.generation(money.row);
+        token.day = permit.day(money.row, wallMillis);
         token.lease = permit.lease();
         token.thread = thread;
         token.number = money.number;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.Terms;
@@ -18,6 +19,7 @@ import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.escrow.wire.Format;
@@ -73,14 +75,32 @@ public final class PlayMoney {
         long sequence = ++lastSequence;
         definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
         listings.add(new Listing(
-                sequence, campaign, generation, 0, true, sequence, offer.bidCostNanoUsd(), isShort(campaign), 0, 1));
+                sequence,
+                campaign,
+                generation,
+                0,
+                true,
+                sequence,
+                offer.bidCostNanoUsd(),
+                isShort(campaign),
+                0,
+                Standing.ONE));
     }
 
     /** Lists the campaign at another price, under the same definition. */
     public void reprice(int campaign, long bidNanoUsd) {
         long revision = Objects.requireNonNull(definitions.get(campaign)).sequence();
         listings.add(new Listing(
-                ++lastSequence, campaign, generation, 0, true, revision, bidNanoUsd, isShort(campaign), 0, 1));
+                ++lastSequence,
+                campaign,
+                generation,
+                0,
+                true,
+                revision,
+                bidNanoUsd,
+                isShort(campaign),
+                0,
+                Standing.ONE));
     }
 
     /** Leaves every campaign without money for a moment, as in a bidder that has just started. */
@@ -116,10 +136,14 @@ public final class PlayMoney {
         return campaign % 3 == 2;
     }
 
-    private static long grantNanoUsd(Report report) {
-        return isShort(report.campaign())
-                ? Math.min(report.wantedNanoUsd(), SHORT_BUDGET_NANO_USD)
-                : report.wantedNanoUsd();
+    /** What the wallet wants, and the one standing bid that it does not ask for. */
+    private Grant grant(int campaign, int itsGeneration, long wantedNanoUsd) {
+        long nanoUsd =
+                wantedNanoUsd + Objects.requireNonNull(listings.get(campaign)).bidNanoUsd();
+        return new Grant(
+                campaign,
+                itsGeneration,
+                Math.clamp(nanoUsd, 0, isShort(campaign) ? SHORT_BUDGET_NANO_USD : Long.MAX_VALUE));
     }
 
     private Message reply(Message.Renewal renewal, Stops stops) {
@@ -133,8 +157,12 @@ public final class PlayMoney {
                 new PermitTerms(Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI, ++stampMillis),
                 false,
                 stops,
-                renewal.reports().stream()
-                        .map(report -> new Grant(report.campaign(), report.generation(), grantNanoUsd(report)))
+                Stream.concat(
+                                renewal.reports().stream()
+                                        .map(report ->
+                                                grant(report.campaign(), report.generation(), report.wantedNanoUsd())),
+                                listings.after(renewal.listingsSeen()).stream()
+                                        .map(listing -> grant(listing.campaign(), listing.generation(), 0)))
                         .toList(),
                 listings.after(renewal.listingsSeen()),
                 false,

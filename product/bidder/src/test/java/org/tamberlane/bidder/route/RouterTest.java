@@ -206,6 +206,7 @@ class RouterTest {
         assertThat(post(URL, "", BODY, new Client()).deadlineNanos)
                 .isEqualTo(money.wallet().permit().untilNanos());
 
+        renew(Stops.NONE);
         var old = new Client();
         old.arrivalNanos = money.wallet().permit().untilNanos() - 60_000 * MILLIS;
         assertThat(post(URL, "", BODY, old).deadlineNanos).isEqualTo(old.arrivalNanos + (60_000 - 10 - 20) * MILLIS);

@@ -10,6 +10,7 @@ import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 
 /** One change to a shard's books. A log entry is a list of them. Each but {@link Restore} is harmless to repeat. */
@@ -51,7 +52,7 @@ public sealed interface Command {
     record MarkScarce(int campaign, int generation, boolean scarce) implements Command {}
 
     /** The pacer tells holders how many bids to keep ready. It moves no money either. */
-    record SetStanding(int campaign, int generation, int bids) implements Command {}
+    record SetStanding(int campaign, int generation, Standing standing) implements Command {}
 
     /** The pacer notes where a day's plan stands, for the next leader and for readers. */
     record MarkPlan(int campaign, int epochDay, PlanMark mark) implements Command {}

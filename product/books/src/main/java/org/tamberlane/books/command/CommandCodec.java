@@ -9,6 +9,7 @@ import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.NewerFormatException;
@@ -109,11 +110,11 @@ public final class CommandCodec {
                         .number(mark.campaign())
                         .number(mark.generation())
                         .flag(mark.scarce());
-            case Command.SetStanding standing ->
-                out.choice(Type.SET_STANDING)
-                        .number(standing.campaign())
-                        .number(standing.generation())
-                        .number(standing.bids());
+            case Command.SetStanding set ->
+                set.standing()
+                        .write(out.choice(Type.SET_STANDING)
+                                .number(set.campaign())
+                                .number(set.generation()));
             case Command.MarkPlan plan ->
                 out.choice(Type.MARK_PLAN)
                         .number(plan.campaign())
@@ -156,7 +157,7 @@ public final class CommandCodec {
             case LEARN_ZONES -> new Command.LearnZones(in.records(Zone::read));
 
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
-            case SET_STANDING -> new Command.SetStanding(in.index(), in.index(), in.index());
+            case SET_STANDING -> new Command.SetStanding(in.index(), in.index(), Standing.read(in));
             case MARK_PLAN -> new Command.MarkPlan(in.index(), in.index(), in.record(PlanMark::read));
             case RECALL -> new Command.Recall(in.index(), in.index());
             case SWITCH ->

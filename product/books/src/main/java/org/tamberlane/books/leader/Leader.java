@@ -151,7 +151,7 @@ public final class Leader {
                         answer.peer(),
                         answer.message() instanceof Message.Receipts receipts
                                 ? backlog.notices.complete(answer.peer(), receipts, flow.usualMillis())
-                                : answer.message());
+                                : withFleet(answer.message()));
             }
         }
         completed();
@@ -160,6 +160,10 @@ public final class Leader {
     /** An entry may not have committed. Its senders repeat what gets no answer. */
     public void failed() {
         completed();
+    }
+
+    private Message withFleet(Message answer) {
+        return answer instanceof Message.Reply reply ? reply.inFleetOf(pacer.bidders()) : answer;
     }
 
     private void proposed(List<Command> entry, int items, long nowNanos) {

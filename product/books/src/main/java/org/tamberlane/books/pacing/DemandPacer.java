@@ -17,6 +17,7 @@ import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Standing;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -96,6 +97,11 @@ public final class DemandPacer implements Pacer {
     }
 
     @Override
+    public int bidders() {
+        return fleet.bidders();
+    }
+
+    @Override
     public List<Command> review(ShardState state) {
         long now = state.timeline().ledgerMillis();
         liveLeases = (int) Math.max(
@@ -162,7 +168,7 @@ public final class DemandPacer implements Pacer {
         long free = book.freeNanoUsd(book.today());
         long bid = book.terms().bidNanoUsd();
         boolean scarce = book.listing().scarce();
-        boolean hasPlenty = free / Math.max(1, bid) > StandingBids.PAGE_BIDS * fleet.holders();
+        boolean hasPlenty = free / Math.max(1, bid) > Standing.PAGE * fleet.holders();
         if (room == 0 && hasPlenty && !scarce) {
             // Only its pacing holds it back, and has nothing to let out yet.
             return book.isWanted() ? Need.ANOTHER_TURN : Need.NONE;

@@ -10,8 +10,9 @@ final class FleetSize {
     private static final long SETTLED_MILLIS = 1_000;
 
     private final Long2IntOpenHashMap biddersByLease = new Long2IntOpenHashMap();
-    private long bidders;
-    private long settling;
+    private int bidders;
+    private boolean counted;
+    private int settling;
     private long settlingSinceMillis;
 
     void hear(BrokerLease lease, int itsBidders) {
@@ -27,23 +28,33 @@ final class FleetSize {
             return;
         }
         long now = state.timeline().ledgerMillis();
-        long counted = biddersByLease.values().intStream().asLongStream().sum();
-        if (isFar(counted, settling)) {
-            settling = counted;
+        int sum = (int)
+                Math.min(biddersByLease.values().intStream().asLongStream().sum(), Integer.MAX_VALUE);
+        if (isFar(sum, settling)) {
+            settling = sum;
             settlingSinceMillis = now;
-        } else if (now - settlingSinceMillis >= SETTLED_MILLIS && isFar(counted, bidders)) {
-            bidders = counted;
+        } else if (now - settlingSinceMillis >= SETTLED_MILLIS) {
+            bidders = isFar(sum, bidders) ? sum : bidders;
+            counted = true;
         }
     }
 
     /** Zero until every broker has been heard. */
-    long bidders() {
+    int bidders() {
         return bidders;
+    }
+
+    boolean isCounted() {
+        return counted;
+    }
+
+    int brokers() {
+        return biddersByLease.size();
     }
 
     /** Bidders and brokers. */
     long holders() {
-        return bidders + biddersByLease.size();
+        return (long) bidders + biddersByLease.size();
     }
 
     private static boolean isFar(long count, long from) {

@@ -19,6 +19,11 @@ public interface Pacer {
      */
     List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal);
 
+    /** About how many bidders the fleet has, or zero if that is not known. Replies pass it on. */
+    default int bidders() {
+        return 0;
+    }
+
     /** Called before each entry is made. Returns commands of its own for that entry. */
     default List<Command> review(ShardState state) {
         return List.of();

@@ -2,6 +2,7 @@ package org.tamberlane.books.pacing;
 
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.escrow.message.Standing;
 
 /**
  * How much money a paced campaign may have out, as a function of its books and the time. Its charges may lead its plan
@@ -100,10 +101,11 @@ final class Throttle {
 
     /**
      * @param standingNanoUsd how much may stand ready, over the whole fleet
+     * @param keepsPages a page may stand at each bidder, even if that is more
      * @param roomNanoUsd how much more may be leased now
      * @param recall what stands ready could take the campaign well past its lead
      */
-    record Limit(long standingNanoUsd, long roomNanoUsd, boolean recall) {}
+    record Limit(long standingNanoUsd, boolean keepsPages, long roomNanoUsd, boolean recall) {}
 
     /** @param holders how many bidders and brokers there are */
     Limit limit(DayMoney money, long holders) {
@@ -118,8 +120,8 @@ final class Throttle {
         double quietLevel = Math.max(
                 planned - unspent + lead / 2, atHalfSpeed + lead * openShare * (double) holders / HOLDERS_PER_LEAD);
         boolean isQuiet = isLong && rates.expectedNanoUsd(money) <= quietLevel;
-        double pages = (double) money.bid() * StandingBids.PAGE_BIDS * (double) holders;
-        double standing = isQuiet ? Math.max(pages, 2 * lead) : 0;
+        double pages = (double) money.bid() * Standing.PAGE * (double) holders;
+        double standing = isQuiet ? 2 * lead : 0;
         // The count of holders may be a fifth short, and one that meets a crowd must still be refilled.
         double most = Math.max(byPlan, isQuiet ? Math.max(1.25 * pages, standing) : 0);
 
@@ -129,6 +131,7 @@ final class Throttle {
         double lump = LEAD_MILLIS / 4 * mark.perMilli() / weight(share);
         return new Limit(
                 (long) Math.max(Math.min(byPlan, 2 * lead / weight(share)), standing),
+                isQuiet,
                 room < lump ? 0 : (long) room,
                 isLong && share * (leased - most) > 2 * lead);
     }

@@ -22,6 +22,7 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
 
 /** A shard's campaigns: their edits, and the two feeds that tell holders about them. */
@@ -157,7 +158,7 @@ final class CampaignTable {
                 terms.bidNanoUsd(),
                 false,
                 0,
-                1);
+                Standing.ONE);
         var book = new CampaignBook(timeline, zones, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
@@ -234,7 +235,7 @@ final class CampaignTable {
         CampaignBook book = get(standing.campaign());
         if (book != null && book.listing.generation() == standing.generation()) {
             book.beforeChange();
-            book.listing = book.listing.withStandingBids(++sequence, standing.bids());
+            book.listing = book.listing.withStanding(++sequence, standing.standing());
             listings.add(book.listing);
         }
     }
@@ -277,7 +278,9 @@ final class CampaignTable {
                     book.terms.bidNanoUsd(),
                     before.scarce() && !newGeneration && book.today().epochDay() == before.day(),
                     nextDayMillis,
-                    (timeline.format() >= Format.PACER_RECALLS ? recall : newGeneration) ? 1 : before.standingBids());
+                    (timeline.format() >= Format.PACER_RECALLS ? recall : newGeneration)
+                            ? Standing.ONE
+                            : before.standing());
             listings.add(book.listing);
         }
         if (open && !before.open()) {

@@ -1,33 +1,99 @@
 package org.tamberlane.escrow.lease;
 
-import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.table.Rows;
 
-/** An account at the holder's end. */
-public abstract class HeldAccount extends Account {
-    private volatile Listing listing;
-    private boolean recalled;
+/** An account at the holder's end, with what it needs of its generation's latest listing. */
+public class HeldAccount extends Totals {
+    /** The newest stamp under which any of the used money may have been spent. */
+    public static final int USED_STAMP = Totals.WIDTH;
 
-    protected HeldAccount(Listing listing) {
-        super(listing.campaign(), listing.generation());
-        this.listing = listing;
+    /** The part of the used money that a holder further down still had when its lease expired. */
+    public static final int FORFEITED = USED_STAMP + 1;
+
+    static final int REPORTED_USED = FORFEITED + 1;
+    static final int STANDING_BIDS = REPORTED_USED + 1;
+    private static final int FLAGS = STANDING_BIDS + 1;
+
+    // Bidding threads use these, so they lie next to a slice's own.
+
+    /** See {@link ShowingDelay}. */
+    public static final int DELAY_SECONDS = FLAGS + 1;
+
+    public static final int BID = DELAY_SECONDS + 1;
+
+    /** The campaign above the generation. */
+    public static final int KEY = BID + 1;
+
+    public static final int HELD_WIDTH = KEY + 1;
+
+    // Flags
+
+    /** Requests are waiting for what is wanted. Short money goes to urgent accounts first. */
+    public static final int URGENT = 1;
+
+    /** The holder has stopped spending this account for good. */
+    public static final int RECALLED = 2;
+
+    public static final int SCARCE = 4;
+
+    /** The row has an account. */
+    public static final int OPEN = 8;
+
+    public HeldAccount(Rows rows, int row) {
+        super(rows, row);
     }
 
-    /** The latest listing of this account's generation. Any thread may read it. */
-    public final Listing listing() {
-        return listing;
+    public final int campaign() {
+        return (int) (get(KEY) >>> Integer.SIZE);
     }
 
-    /** Whether the holder has stopped spending this account for good. */
-    public final boolean isRecalled() {
-        return recalled;
+    public final int generation() {
+        return (int) get(KEY);
     }
 
-    final void relist(Listing latest) {
-        listing = latest;
+    public final boolean is(int flag) {
+        return (get(FLAGS) & flag) != 0;
     }
 
-    final void recall() {
-        recalled = true;
-        wantedNanoUsd = grantedNanoUsd;
+    public final void mark(int flag, boolean isSo) {
+        set(FLAGS, isSo ? get(FLAGS) | flag : get(FLAGS) & ~flag);
+    }
+
+    /** How many bids each bidder keeps ready. */
+    public final long standingBids() {
+        return get(STANDING_BIDS);
+    }
+
+    public final long standingNanoUsd() {
+        return get(STANDING_BIDS) * get(BID);
+    }
+
+    /** Used, and in no report yet. */
+    public final long unreportedNanoUsd() {
+        return get(USED) - get(REPORTED_USED);
+    }
+
+    /** The part of its want that the grantor adds by itself. */
+    protected long unspokenNanoUsd() {
+        return 0;
+    }
+
+    final Report report() {
+        set(REPORTED_USED, get(USED));
+        return new Report(
+                campaign(),
+                generation(),
+                get(USED),
+                get(RETURNED),
+                get(WANTED) - unspokenNanoUsd(),
+                is(URGENT),
+                get(USED_STAMP),
+                get(FORFEITED),
+                (int) Math.max(0, get(DELAY_SECONDS)));
+    }
+
+    static long key(int campaign, int generation) {
+        return (long) campaign << Integer.SIZE | generation;
     }
 }

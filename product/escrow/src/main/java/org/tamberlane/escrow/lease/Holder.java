@@ -1,21 +1,20 @@
 package org.tamberlane.escrow.lease;
 
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.message.Message.Opened;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.table.Rows;
 
 /**
  * The holder's end of a lease, at a broker and at a bidder: an account for each open campaign, the renewals that
@@ -28,20 +27,21 @@ public abstract class Holder<A extends HeldAccount> {
     private static final int LARGE_RENEWAL = 200;
 
     private static final long LARGE_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
-    private static final int MOST_WITH_IDLE = 4_000;
+
     private static final int MOST_RETRY_STEPS = 3;
     private static final int REMEMBERED_RENEWALS = 256;
     /** A permit that was not extended still seems to vary, with the renewal's time on the way. */
     private static final long LEAST_PROGRESS_NANOS = RENEW_NANOS / 2;
 
+    public final HeldAccounts<A> accounts;
+
+    protected final Feed<Listing> listings;
+
     private final int shard;
     private final long lease;
     private final long key;
-    private final int mostReports;
     private final long longestPermitNanos;
-    private final Long2ObjectLinkedOpenHashMap<A> accounts = new Long2ObjectLinkedOpenHashMap<>();
-    private final List<@Nullable A> currentByCampaign = new ArrayList<>();
-    private final Changes<A> reports = new Changes<>(MOST_WITH_IDLE);
+    private final Unacknowledged reports = new Unacknowledged();
     private final Long2LongAVLTreeMap askedNanosBySequence = new Long2LongAVLTreeMap();
 
     private long sequence;
@@ -55,6 +55,11 @@ public abstract class Holder<A extends HeldAccount> {
 
     private boolean listingsLeftOver;
     private boolean closing;
+    private int fleetBidders;
+
+    /** The campaigns from this one on have standing bids for a fleet of another size. */
+    private int restoodCampaigns = Integer.MAX_VALUE;
+
     private PermitTerms permit = new PermitTerms(0, 0);
     private long permitAskedNanos;
     private long permitUntilNanos;
@@ -63,31 +68,38 @@ public abstract class Holder<A extends HeldAccount> {
     private Stops stops = Stops.NONE;
     private LedgerTerms terms = LedgerTerms.UNKNOWN;
 
-    /** @param mostReports in one renewal; the rest follow as soon as it is answered */
-    protected Holder(int shard, long lease, long key, int mostReports, long longestPermitMillis, long nowNanos) {
+    /** @param listings the caller's, which it must {@link #list} as it adds them */
+    protected Holder(
+            Opened opened,
+            Feed<Listing> listings,
+            Rows rows,
+            HeldAccounts.View<A> view,
+            long longestPermitMillis,
+            long nowNanos) {
+        this.accounts = new HeldAccounts<>(rows, view);
+        this.listings = listings;
         this.longestPermitNanos = longestPermitMillis * Terms.NANOS_PER_MILLI;
-        this.key = key;
-        this.mostReports = mostReports;
-        this.shard = shard;
-        this.lease = lease;
+        this.key = opened.nonce();
+        this.shard = opened.shard();
+        this.lease = opened.lease();
         this.askedNanos = nowNanos - RENEW_NANOS;
         this.permitUntilNanos = nowNanos;
         this.permitAskedNanos = nowNanos;
         this.progressNanos = nowNanos;
     }
 
-    /** Opens this role's account for a generation. */
-    protected abstract A open(Listing listing, long nowNanos);
+    /** An account was opened or relisted, which changed what each bidder keeps ready by so much. */
+    protected abstract void onListed(A account, Listing listing, long moreStandingNanoUsd, long nowNanos);
 
-    /** An account was opened, relisted or recalled. */
-    protected abstract void onListed(A account, long nowNanos);
+    protected abstract void onRecalled(A account, long nowNanos);
 
     protected abstract void onGranted(A account, long moreNanoUsd, long nowNanos);
 
-    /** How many bidders it lends to. */
-    protected int bidders() {
-        return 0;
-    }
+    /** The ledger repeats old grants after a snapshot. A broker may grant ahead of a listing, or before one is replaced. */
+    protected void onUnknownGrant(Grant grant) {}
+
+    /** A recalled account has settled, and its row is free. */
+    protected void onRemoved(int row) {}
 
     public final boolean isRenewalDue(long nowNanos) {
         return (hasMoreToSend() && lastReply == sequence)
@@ -109,40 +121,41 @@ public abstract class Holder<A extends HeldAccount> {
         largeUnanswered = 0;
     }
 
-    public final Renewal renew(long listingsApplied, boolean mayClose, long nowNanos) {
-        return renew(listingsApplied, mayClose, mostReports, nowNanos);
-    }
-
-    /** @param room for reports, though it repeats all that are unacknowledged */
-    public final Renewal renew(long listingsApplied, boolean mayClose, int room, long nowNanos) {
+    /**
+     * @param room for reports, though it repeats all that are unacknowledged. The rest follow once it is answered.
+     * @param bidders how many it lends to
+     */
+    protected final Renewal renew(boolean mayClose, int room, int bidders, boolean wantsStanding, long nowNanos) {
+        if (closing) {
+            reportAllUse();
+        }
         sequence++;
         hurried = false;
         askedNanos = nowNanos;
         askedNanosBySequence.put(sequence, nowNanos);
         askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
-        List<Report> changed = reports.send(
-                sequence,
-                Math.min(mostReports, room),
-                each -> new Report(
-                        each.campaign,
-                        each.generation,
-                        each.usedNanoUsd,
-                        each.returnedNanoUsd,
-                        each.wantedNanoUsd,
-                        each.urgent,
-                        each.usedStampMillis,
-                        each.forfeitedNanoUsd,
-                        Math.max(0, each.delaySeconds)));
+        List<Report> changed =
+                reports.send(sequence, room, row -> accounts.at(row).report());
         if (changed.size() > LARGE_RENEWAL || lastReply == 0 || listingsLeftOver) {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);
         }
-        reportsLeftOver = changed.size() < reports.size();
+        reportsLeftOver = reports.unsent() > 0;
         // Closing returns whatever is not reported as used, so it must wait for the last report.
         boolean closes = mayClose && !reportsLeftOver;
-        long listingsSeen = Math.max(listingsApplied, lastPagedListing());
+        long listingsSeen = Math.max(listings.lastSequence(), lastPagedListing());
         return new Renewal(
-                shard, lease, sequence, lastReply, listingsSeen, closes, Renewal.NO_WATERMARK, changed, key, bidders());
+                shard,
+                lease,
+                sequence,
+                lastReply,
+                listingsSeen,
+                closes,
+                Renewal.NO_WATERMARK,
+                changed,
+                key,
+                bidders,
+                wantsStanding);
     }
 
     /**
@@ -158,22 +171,24 @@ public abstract class Holder<A extends HeldAccount> {
         long asked = askedNanosBySequence.get(lastReply);
         askedNanosBySequence.headMap(lastReply + 1).clear();
         for (Grant grant : reply.grants()) {
-            A account = accounts.get(Account.key(grant.campaign(), grant.generation()));
-            if (account != null && grant.grantedNanoUsd() - account.grantedNanoUsd > 0) {
-                long more = grant.grantedNanoUsd() - account.grantedNanoUsd;
-                account.grantedNanoUsd = grant.grantedNanoUsd();
-                onGranted(account, more, nowNanos);
+            A account = accounts.find(grant.campaign(), grant.generation());
+            if (account == null) {
+                onUnknownGrant(grant);
+            } else {
+                take(account, grant, nowNanos);
             }
         }
-        reports.acknowledge(lastReply, account -> {
-            if (account.isRecalled() && account.unspentNanoUsd() == 0) {
-                accounts.remove(Account.key(account.campaign, account.generation), account);
-            }
-        });
+        reports.acknowledge(lastReply, this::removeIfSettled);
+        if (reply.bidders() > 0 && reply.bidders() != fleetBidders) {
+            fleetBidders = reply.bidders();
+            restoodCampaigns = 0;
+        }
         long lastPaged = lastPagedListing();
-        reply.listings().stream()
-                .filter(listing -> listing.sequence() > lastPaged)
-                .forEach(pagedListings::add);
+        for (Listing listing : reply.listings()) {
+            if (listing.sequence() > lastPaged) {
+                pagedListings.add(listing);
+            }
+        }
         listingsLeftOver = reply.moreListings();
         if (listingsLeftOver) {
             progressNanos = nowNanos;
@@ -188,15 +203,19 @@ public abstract class Holder<A extends HeldAccount> {
         if (listingsLeftOver) {
             return List.of();
         }
-        List<Listing> listings = List.copyOf(pagedListings);
+        List<Listing> whole = List.copyOf(pagedListings);
         pagedListings.clear();
-        return listings;
+        return whole;
     }
 
     /** Applies a campaign's latest listing: recalls the generation that it replaces, and opens the new one. */
     public final void list(Listing listing, long nowNanos) {
-        A account = current(listing.campaign());
-        if (account != null && account.generation != listing.generation()) {
+        if (closing) {
+            return;
+        }
+        A account = accounts.current(listing.campaign());
+        if (account != null && account.generation() != listing.generation()) {
+            accounts.replace(account);
             recall(account, nowNanos);
             account = null;
         }
@@ -204,44 +223,92 @@ public abstract class Holder<A extends HeldAccount> {
             if (!listing.open()) {
                 return;
             }
-            account = open(listing, nowNanos);
-            accounts.put(Account.key(account.campaign, account.generation), account);
-            while (currentByCampaign.size() <= account.campaign) {
-                currentByCampaign.add(null);
-            }
-            currentByCampaign.set(account.campaign, account);
+            account = accounts.addCurrent(listing.campaign(), listing.generation());
         }
-        account.relist(listing);
-        onListed(account, nowNanos);
+        long standingBefore = account.standingNanoUsd();
+        account.set(HeldAccount.BID, listing.bidNanoUsd());
+        account.set(HeldAccount.STANDING_BIDS, listing.standing().bidsAt(fleetBidders));
+        account.mark(HeldAccount.SCARCE, listing.scarce());
+        onListed(account, listing, account.standingNanoUsd() - standingBefore, nowNanos);
+    }
+
+    /** Opens the accounts of a new lease. The size of the fleet is as the last lease had it, or zero. */
+    public final void listAll(int knownFleetBidders, long nowNanos) {
+        fleetBidders = knownFleetBidders;
+        for (int campaign = 0; campaign < listings.campaignCount(); campaign++) {
+            Listing listing = listings.get(campaign);
+            if (listing != null) {
+                list(listing, nowNanos);
+            }
+        }
+    }
+
+    /** Brings the standing bids of up to so many more campaigns in line with the size of the fleet. */
+    protected final void restand(int most, long nowNanos) {
+        for (int left = most; left > 0 && restoodCampaigns < listings.campaignCount(); left--) {
+            Listing listing = listings.get(restoodCampaigns);
+            A account = accounts.current(restoodCampaigns++);
+            if (listing != null
+                    && account != null
+                    && account.standingBids() != listing.standing().bidsAt(fleetBidders)) {
+                list(listing, nowNanos);
+            }
+        }
+        if (restoodCampaigns >= listings.campaignCount()) {
+            restoodCampaigns = Integer.MAX_VALUE;
+        }
     }
 
     /** Recalls every account, ahead of closing the lease. That returns the rest, so only used money is reported. */
     public final void recallAll(long nowNanos) {
         closing = true;
-        reports.retain(account -> account.usedNanoUsd != 0);
-        for (int campaign = 0; campaign < currentByCampaign.size(); campaign++) {
-            A account = current(campaign);
-            if (account != null) {
+        for (int row = 0; row < accounts.size(); row++) {
+            A account = accounts.at(row);
+            if (account.is(HeldAccount.OPEN) && !account.is(HeldAccount.RECALLED)) {
                 recall(account, nowNanos);
             }
         }
     }
 
     /** Puts an account's totals in every renewal until one of those is acknowledged. */
-    public final void report(A account) {
-        if (!closing || account.usedNanoUsd != 0) {
-            reports.add(account);
+    protected final void report(A account) {
+        if (!closing) {
+            reports.add(account.row, account.is(HeldAccount.URGENT) || account.get(Totals.USED) != 0);
         }
     }
 
-    /** The account of a campaign's current generation, if that is open. */
-    public final @Nullable A current(int campaign) {
-        return campaign < currentByCampaign.size() ? currentByCampaign.get(campaign) : null;
+    /** The same, if it has used money that no report has had. */
+    protected final void reportUse(A account) {
+        if (account.unreportedNanoUsd() != 0) {
+            reports.add(account.row, true);
+        }
     }
 
-    /** Current accounts, and recalled ones that are not yet settled. */
-    public final Collection<A> accounts() {
-        return Collections.unmodifiableCollection(accounts.values());
+    /** Takes a grant whose listing must have come by now. If its generation never opened here, it all goes back. */
+    protected final void takeOrReturn(Grant grant, long nowNanos) {
+        if (closing || grant.grantedNanoUsd() == 0) {
+            return;
+        }
+        A account = accounts.find(grant.campaign(), grant.generation());
+        if (account == null) {
+            account = accounts.addReplaced(grant.campaign(), grant.generation());
+            account.mark(HeldAccount.RECALLED, true);
+        }
+        take(account, grant, nowNanos);
+    }
+
+    /** How many bidders the ledger last counted in the whole fleet, or zero. */
+    public final int fleetBidders() {
+        return fleetBidders;
+    }
+
+    /** The sequence of the renewal that will carry the last of the reports that wait now and so many more, at this rate. */
+    protected final long renewalAfter(int moreReports, int reportsPerRenewal) {
+        return sequence + 1 + (reports.unsent() + moreReports) / reportsPerRenewal;
+    }
+
+    public final boolean hasReplyTo(long renewal) {
+        return lastReply >= renewal;
     }
 
     public final long lease() {
@@ -297,6 +364,11 @@ public abstract class Holder<A extends HeldAccount> {
 
     private void acceptPermit(Reply reply, long asked, long nowNanos) {
         permit = reply.permit();
+        if (reply.terms().windowFromMillis() != terms.windowFromMillis()) {
+            // Or what was bid under the last window would be reported with later bids, and wait for theirs.
+            reportAllUse();
+            hurry();
+        }
         terms = reply.terms();
         long untilNanos = asked + Math.min(permit.nanos(), longestPermitNanos);
         if (permit.stampMillis() > stampMillis
@@ -313,10 +385,36 @@ public abstract class Holder<A extends HeldAccount> {
         return pagedListings.isEmpty() ? 0 : pagedListings.getLast().sequence();
     }
 
+    private void take(A account, Grant grant, long nowNanos) {
+        long more = grant.grantedNanoUsd() - account.get(Totals.GRANTED);
+        if (more > 0) {
+            account.add(Totals.GRANTED, more);
+            onGranted(account, more, nowNanos);
+        }
+        if (account.is(HeldAccount.RECALLED)) {
+            // Even for a repeat. Once the account was gone, another would look like money that it had never seen.
+            report(account);
+        }
+    }
+
     private void recall(A account, long nowNanos) {
-        currentByCampaign.set(account.campaign, null);
-        account.recall();
+        account.mark(HeldAccount.RECALLED, true);
+        account.set(Totals.WANTED, account.get(Totals.GRANTED));
         report(account);
-        onListed(account, nowNanos);
+        onRecalled(account, nowNanos);
+    }
+
+    private void reportAllUse() {
+        for (int row = 0; row < accounts.size(); row++) {
+            reportUse(accounts.at(row));
+        }
+    }
+
+    private void removeIfSettled(int row) {
+        A account = accounts.at(row);
+        if (!closing && account.is(HeldAccount.RECALLED) && account.unspentNanoUsd() == 0) {
+            accounts.remove(account);
+            onRemoved(row);
+        }
     }
 }

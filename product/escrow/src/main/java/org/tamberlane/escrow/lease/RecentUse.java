@@ -1,43 +1,43 @@
 package org.tamberlane.escrow.lease;
 
+import java.util.Arrays;
 import org.tamberlane.escrow.Terms;
 
-/** About how much money an account used in the last second: a sum that fades by a ninth every 125 ms. */
+/** About how much money was used in the last second: a sum that fades by a ninth every 125 ms, in two columns of a row. */
 public final class RecentUse {
     /** Half of the largest budget. Wants are small multiples of this, and so can't overflow. */
     public static final long MOST_NANO_USD = 500_000_000_000_000_000L;
 
-    private static final long STEP_NANOS = 125 * Terms.NANOS_PER_MILLI;
-    private static final int FORGOTTEN_STEPS = 256;
+    public static final int WIDTH = 2;
 
-    private long sumNanoUsd;
-    private long fadedStep;
+    private static final long STEP_NANOS = 125 * Terms.NANOS_PER_MILLI;
+
+    /** What is left after each number of steps. After the last, even the largest sum is less than a bid. */
+    private static final double[] LEFT = new double[256];
+
+    static {
+        Arrays.setAll(LEFT, steps -> StrictMath.pow(8.0 / 9, steps));
+    }
+
+    private RecentUse() {}
 
     /** What was recently used, rounded down to whole bids. */
-    public long wholeBidsNanoUsd(long bidNanoUsd, long nowNanos) {
-        long recent = perSecond(nowNanos);
-        return recent - recent % Math.max(1, bidNanoUsd);
+    public static long wholeBidsNanoUsd(long[] page, int at, long bidNanoUsd, long nowNanos) {
+        long recent = fade(page, at, nowNanos);
+        return recent < bidNanoUsd ? 0 : recent - recent % Math.max(1, bidNanoUsd);
     }
 
-    public void add(long usedNanoUsd, long nowNanos) {
-        sumNanoUsd = Math.min(perSecond(nowNanos) + Math.min(usedNanoUsd, MOST_NANO_USD), MOST_NANO_USD);
+    public static void add(long[] page, int at, long usedNanoUsd, long nowNanos) {
+        page[at] = Math.min(fade(page, at, nowNanos) + Math.min(usedNanoUsd, MOST_NANO_USD), MOST_NANO_USD);
     }
 
-    /** Fades by none of the time between these two. */
-    public void skip(long fromNanos, long toNanos) {
-        perSecond(fromNanos);
-        fadedStep = Math.floorDiv(toNanos, STEP_NANOS);
-    }
-
-    public long perSecond(long nowNanos) {
+    private static long fade(long[] page, int at, long nowNanos) {
         long step = Math.floorDiv(nowNanos, STEP_NANOS);
-        if (step - fadedStep >= FORGOTTEN_STEPS) {
-            sumNanoUsd = 0;
+        long steps = step - page[at + 1];
+        if (steps > 0) {
+            page[at] = steps < LEFT.length ? (long) ((double) page[at] * LEFT[(int) steps]) : 0;
         }
-        for (; fadedStep < step && sumNanoUsd > 0; fadedStep++) {
-            sumNanoUsd -= Math.ceilDiv(sumNanoUsd, 9);
-        }
-        fadedStep = step;
-        return sumNanoUsd;
+        page[at + 1] = step;
+        return page[at];
     }
 }

@@ -1,17 +1,16 @@
 package org.tamberlane.escrow.message;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest item for each campaign, in the order in which the ledger wrote them. Sequences are the ledger's own,
- * unique and above 0, so a reader can carry its place from one copy of a feed to another.
+ * The latest item for each campaign, in the order in which the ledger wrote them. Sequences are the ledger's own, unique
+ * and above 0, so a reader can carry its place from one copy of a feed to another.
  */
 public final class Feed<T extends Feed.Item> {
     public interface Item {
@@ -20,8 +19,15 @@ public final class Feed<T extends Feed.Item> {
         int campaign();
     }
 
-    private final Int2ObjectOpenHashMap<T> byCampaign = new Int2ObjectOpenHashMap<>();
-    private final TreeMap<Long, T> bySequence = new TreeMap<>();
+    /** An item that was replaced leaves a gap, until half are gaps. */
+    private final List<@Nullable T> items = new ArrayList<>();
+
+    private final LongArrayList sequences = new LongArrayList();
+
+    /** Each is one more than the item's place, and zero for none. */
+    private int[] placeByCampaign = {};
+
+    private int gaps;
     private long lastSequence;
     private int campaignCount;
 
@@ -30,24 +36,33 @@ public final class Feed<T extends Feed.Item> {
         if (item.sequence() <= lastSequence) {
             return false;
         }
-        T replaced = byCampaign.put(item.campaign(), item);
-        if (replaced != null) {
-            bySequence.remove(replaced.sequence());
-        }
-        bySequence.put(item.sequence(), item);
         lastSequence = item.sequence();
         campaignCount = Math.max(campaignCount, item.campaign() + 1);
+        placeByCampaign = IntArrays.grow(placeByCampaign, campaignCount);
+        if (placeByCampaign[item.campaign()] > 0) {
+            items.set(placeByCampaign[item.campaign()] - 1, null);
+            gaps++;
+        }
+        append(item);
+        if (2 * gaps > items.size()) {
+            List<T> live = after(0);
+            items.clear();
+            sequences.clear();
+            gaps = 0;
+            live.forEach(this::append);
+        }
         return true;
     }
 
     /** Changes an item that the feed has, under the same sequence, so a reader that has passed it is not told. */
     public void amend(T item) {
-        byCampaign.put(item.campaign(), item);
-        bySequence.put(item.sequence(), item);
+        items.set(placeByCampaign[item.campaign()] - 1, item);
     }
 
     public @Nullable T get(int campaign) {
-        return byCampaign.get(campaign);
+        return campaign < campaignCount && placeByCampaign[campaign] > 0
+                ? items.get(placeByCampaign[campaign] - 1)
+                : null;
     }
 
     public long lastSequence() {
@@ -59,26 +74,32 @@ public final class Feed<T extends Feed.Item> {
         return campaignCount;
     }
 
-    /** A live view, oldest first. */
-    public Collection<T> all() {
-        return Collections.unmodifiableCollection(bySequence.values());
-    }
-
+    /** Oldest first. */
     public List<T> after(long sequence) {
         return page(sequence, Long.MAX_VALUE, item -> 0);
     }
 
     /** The items after a sequence, up to the first that brings their weight to the limit. */
     public List<T> page(long sequence, long limit, ToIntFunction<T> weight) {
+        if (sequence >= lastSequence) {
+            return List.of();
+        }
         List<T> page = new ArrayList<>();
+        int found = Arrays.binarySearch(sequences.elements(), 0, sequences.size(), sequence);
         long total = 0;
-        for (T item : bySequence.tailMap(sequence, false).values()) {
-            page.add(item);
-            total += weight.applyAsInt(item);
-            if (total >= limit) {
-                break;
+        for (int place = found >= 0 ? found + 1 : -found - 1; place < items.size() && total < limit; place++) {
+            T item = items.get(place);
+            if (item != null) {
+                page.add(item);
+                total += weight.applyAsInt(item);
             }
         }
         return page;
+    }
+
+    private void append(T item) {
+        items.add(item);
+        sequences.add(item.sequence());
+        placeByCampaign[item.campaign()] = items.size();
     }
 }

@@ -38,6 +38,7 @@ public sealed interface Message {
      * @param reports every account that changed since the last acknowledged renewal
      * @param key the nonce that opened the lease, which shows that the sender is its holder
      * @param bidders how many a broker lends to
+     * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
      */
     record Renewal(
             int shard,
@@ -49,7 +50,8 @@ public sealed interface Message {
             long watermarkMillis,
             List<Report> reports,
             long key,
-            int bidders)
+            int bidders,
+            boolean wantsStanding)
             implements Message {
         /** Fits no lease. */
         public static final long NO_KEY = 0;
@@ -64,7 +66,33 @@ public sealed interface Message {
                 long listingsSeen,
                 boolean closing,
                 List<Report> reports) {
-            this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports, NO_KEY, 0);
+            this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports, NO_KEY, 0, false);
+        }
+
+        /** A broker's. */
+        public Renewal(
+                int shard,
+                long lease,
+                long sequence,
+                long lastReply,
+                long listingsSeen,
+                boolean closing,
+                long watermarkMillis,
+                List<Report> reports,
+                long key,
+                int bidders) {
+            this(
+                    shard,
+                    lease,
+                    sequence,
+                    lastReply,
+                    listingsSeen,
+                    closing,
+                    watermarkMillis,
+                    reports,
+                    key,
+                    bidders,
+                    false);
         }
 
         public boolean hasKey(long leaseKey) {
@@ -80,6 +108,8 @@ public sealed interface Message {
      * @param grants every grant that changed since the last acknowledged reply
      * @param listings a page of those newer than the holder's, oldest first
      * @param terms those that the ledger gave with this stamp
+     * @param bidders about how many the whole fleet has, or zero if that is not known
+     * @param filling a broker has yet to fetch or to send the standing money of this lease
      */
     record Reply(
             int shard,
@@ -91,9 +121,45 @@ public sealed interface Message {
             List<Grant> grants,
             List<Listing> listings,
             boolean moreListings,
-            LedgerTerms terms)
+            LedgerTerms terms,
+            int bidders,
+            boolean filling)
             implements Message {
         public static final int MOST_LISTINGS = 20_000;
+
+        /** Beyond this a broker grants only what the renewal asked for, and the bidder should soon renew again. */
+        public static final int MOST_GRANTS = 8_000;
+
+        /** As the books give it. They do not count bidders. */
+        public Reply(
+                int shard,
+                long lease,
+                long sequence,
+                PermitTerms permit,
+                boolean leaving,
+                Stops stops,
+                List<Grant> grants,
+                List<Listing> listings,
+                boolean moreListings,
+                LedgerTerms terms) {
+            this(shard, lease, sequence, permit, leaving, stops, grants, listings, moreListings, terms, 0, false);
+        }
+
+        public Reply inFleetOf(int count) {
+            return new Reply(
+                    shard,
+                    lease,
+                    sequence,
+                    permit,
+                    leaving,
+                    stops,
+                    grants,
+                    listings,
+                    moreListings,
+                    terms,
+                    count,
+                    filling);
+        }
     }
 
     /** Down: the answer to a renewal of a lease that has expired, has closed or never existed. */

@@ -1,7 +1,7 @@
 package org.tamberlane.escrow.wallet;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.lease.HeldAccount;
+import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Stops;
 
 /**
@@ -9,13 +9,16 @@ import org.tamberlane.escrow.message.Stops;
  * it, puts its epoch, lease and stamp in the token, and must not send the bid after {@link #untilNanos}.
  */
 public final class Permit {
+    /** In place of a row. */
+    public static final int REFUSED = -1;
+
     private final long epoch;
     private final long lease;
     private final long untilNanos;
     private final long stampMillis;
     private final long winWindowMillis;
     private final Stops stops;
-    private final AtomicReferenceArray<@Nullable Slice> sliceByCampaign;
+    private final Slices slices;
 
     Permit(
             long epoch,
@@ -24,27 +27,47 @@ public final class Permit {
             long stampMillis,
             long winWindowMillis,
             Stops stops,
-            AtomicReferenceArray<@Nullable Slice> sliceByCampaign) {
+            Slices slices) {
         this.epoch = epoch;
         this.lease = lease;
         this.untilNanos = untilNanos;
         this.stampMillis = stampMillis;
         this.winWindowMillis = winWindowMillis;
         this.stops = stops;
-        this.sliceByCampaign = sliceByCampaign;
+        this.slices = slices;
     }
 
     static Permit none(long nowNanos) {
-        return new Permit(0, 0, nowNanos, 0, 0, Stops.NONE, new AtomicReferenceArray<>(0));
+        return new Permit(0, 0, nowNanos, 0, 0, Stops.NONE, new Slices());
     }
 
     /**
-     * Takes money for one bid, and returns the slice to commit or cancel it on. Returns null if there is too little,
-     * or if the definition that the caller matched on, named by its sequence, is not the current one.
+     * Takes money for one bid, and returns the row of its slice, on which to {@link #commit} or {@link #cancel} just that
+     * amount. Returns {@link #REFUSED} if there is too little, or if the definition that the caller matched on, named by
+     * its sequence, is not the current one.
      */
-    public @Nullable Slice reserve(int campaign, long revision, long nanoUsd) {
-        Slice slice = slice(campaign);
-        return slice != null && slice.listing().revision() == revision && slice.reserve(nanoUsd) ? slice : null;
+    public int reserve(int campaign, long revision, long nanoUsd) {
+        return slices.reserve(campaign, revision, nanoUsd);
+    }
+
+    /** Of money that is reserved. */
+    public int generation(int row) {
+        return (int) slices.get(row, HeldAccount.KEY);
+    }
+
+    /** The budget day of money that is reserved at this wall time, as an epoch day. */
+    public int day(int row, long wallMillis) {
+        return Listing.dayAt(slices.get(row, Slice.DAYS), wallMillis);
+    }
+
+    /** The bid's send can no longer be cancelled. Its ad may be shown up to {@code delaySeconds} later. */
+    public void commit(int row, long nanoUsd, int delaySeconds) {
+        slices.commit(row, nanoUsd, delaySeconds);
+    }
+
+    /** The bid was not sent, and never will be. */
+    public void cancel(int row, long nanoUsd) {
+        slices.cancel(row, nanoUsd);
     }
 
     /**
@@ -56,14 +79,14 @@ public final class Permit {
     }
 
     public FundingState fundingState(int campaign) {
-        Slice slice = slice(campaign);
-        return slice == null ? FundingState.NONE : slice.fundingState();
+        int row = slices.rowOf(campaign);
+        return row == REFUSED ? FundingState.NONE : Slice.fundingState(slices.rows.page(row), slices.rows.start(row));
     }
 
     /** Whether the campaign has a newer definition than this one, which the wallet's listener has or will be given. */
     public boolean isSuperseded(int campaign, long revision) {
-        Slice slice = slice(campaign);
-        return slice != null && slice.listing().revision() > revision;
+        int row = slices.rowOf(campaign);
+        return row != REFUSED && slices.get(row, Slice.REVISION) > revision;
     }
 
     public boolean isValid(long nowNanos) {
@@ -93,9 +116,5 @@ public final class Permit {
 
     public Stops stops() {
         return stops;
-    }
-
-    private @Nullable Slice slice(int campaign) {
-        return campaign < sliceByCampaign.length() ? sliceByCampaign.get(campaign) : null;
     }
 }

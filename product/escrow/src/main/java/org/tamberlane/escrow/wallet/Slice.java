@@ -1,139 +1,103 @@
 package org.tamberlane.escrow.wallet;
 
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.tamberlane.escrow.lease.HeldAccount;
-import org.tamberlane.escrow.lease.ShowingDelay;
-import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.table.Rows;
 
 /**
- * A bidder's money for one campaign. Bidding threads reserve from it, then commit or cancel exactly what they
- * reserved. The account's totals belong to the wallet's thread, which catches them up when the slice is touched.
+ * A bidder's money for one campaign, as the wallet's thread sees it. Bidding threads share the row through
+ * {@link Slices}, and the account's totals catch up with them when the slice has been touched.
  */
-public final class Slice extends HeldAccount {
-    private static final AtomicLongFieldUpdater<Slice> AVAILABLE =
-            AtomicLongFieldUpdater.newUpdater(Slice.class, "availableNanoUsd");
-    private static final AtomicLongFieldUpdater<Slice> COMMITTED =
-            AtomicLongFieldUpdater.newUpdater(Slice.class, "committedNanoUsd");
-    private static final AtomicIntegerFieldUpdater<Slice> TOUCHED =
-            AtomicIntegerFieldUpdater.newUpdater(Slice.class, "touched");
+final class Slice extends HeldAccount {
+    static final VarHandle ATOMIC = MethodHandles.arrayElementVarHandle(long[].class);
 
-    private final Queue<Slice> touchedSlices;
-    final SliceSizer sizer;
+    // Changed atomically
+    static final int AVAILABLE = HELD_WIDTH;
+    static final int COMMITTED = AVAILABLE + 1;
 
-    private volatile long availableNanoUsd;
-    private volatile long committedNanoUsd;
-    private volatile long largeMissNanoUsd;
-    private volatile int touched;
+    // From the listing
+    static final int REVISION = COMMITTED + 1;
+    static final int DAYS = REVISION + 1;
 
-    /** Counted without synchronisation, as an estimate will do. */
-    private int misses;
+    // Counted without synchronisation, as an estimate will do
+    static final int MISSES = DAYS + 1;
+    static final int MISSES_TO_COUNT = MISSES + 1;
+    static final int LARGE_MISS = MISSES_TO_COUNT + 1;
 
-    private int missesToCount;
-    private int missesCollected;
+    private static final int MISSES_COLLECTED = LARGE_MISS + 1;
 
-    /** Kept by the lease: whether it is due another look even if untouched. */
-    boolean underReview;
+    static final int SLICE_WIDTH = MISSES_COLLECTED + 1;
 
-    Slice(Listing listing, Queue<Slice> touchedSlices, long nowNanos) {
-        super(listing);
-        this.touchedSlices = touchedSlices;
-        this.sizer = new SliceSizer(nowNanos);
-        this.missesToCount = SliceSizer.MISSES_TO_COUNT;
+    /** More than any standing money, so that a broker which has not heard of the recall grants nothing either. */
+    private static final long REFUSAL_NANO_USD = 1_000_000_000_000_000_000L;
+
+    Slice(Rows rows, int row) {
+        super(rows, row);
     }
 
-    /** Takes a bid's {@link ShowingDelay}, without synchronisation, as an estimate will do. */
-    public void noteDelay(int seconds) {
-        delaySeconds = ShowingDelay.blend(delaySeconds, seconds);
-    }
-
-    /** The bid's send can no longer be cancelled. */
-    public void commit(long reservedNanoUsd) {
-        COMMITTED.addAndGet(this, reservedNanoUsd);
-        touch();
-    }
-
-    /** The bid was not sent, and never will be. */
-    public void cancel(long reservedNanoUsd) {
-        AVAILABLE.addAndGet(this, reservedNanoUsd);
-        touch();
-    }
-
-    /** The budget day of this money, as an epoch day. */
-    public int day() {
-        return listing().day();
-    }
-
-    long availableNanoUsd() {
-        return availableNanoUsd;
-    }
-
-    boolean reserve(long nanoUsd) {
-        for (long available = availableNanoUsd; available >= nanoUsd; available = availableNanoUsd) {
-            if (AVAILABLE.compareAndSet(this, available, available - nanoUsd)) {
-                return true;
-            }
+    static FundingState fundingState(long[] page, int start) {
+        if ((long) ATOMIC.getVolatile(page, start + AVAILABLE) >= page[start + BID]) {
+            return FundingState.FUNDED;
         }
-        if (nanoUsd > listing().bidNanoUsd() && nanoUsd > largeMissNanoUsd) {
-            largeMissNanoUsd = nanoUsd;
-        }
-        misses++;
-        touch();
-        return false;
+        return page[start + MISSES_TO_COUNT] > page[start + MISSES] ? FundingState.COUNTING_MISSES : FundingState.NONE;
     }
 
     FundingState fundingState() {
-        if (availableNanoUsd >= listing().bidNanoUsd()) {
-            return FundingState.FUNDED;
-        }
-        return isCountingMisses() ? FundingState.COUNTING_MISSES : FundingState.NONE;
+        return is(RECALLED) ? FundingState.NONE : fundingState(page, start);
+    }
+
+    long availableNanoUsd() {
+        return (long) ATOMIC.getVolatile(page, start + AVAILABLE);
     }
 
     boolean isCountingMisses() {
-        return missesToCount - misses > 0;
+        return get(MISSES_TO_COUNT) > get(MISSES);
     }
 
     void countMisses(int most) {
-        missesToCount = misses + most;
+        set(MISSES_TO_COUNT, get(MISSES) + most);
     }
 
-    int collectMisses() {
-        int newMisses = misses - missesCollected;
-        missesCollected += newMisses;
-        return Math.max(0, newMisses);
-    }
-
-    void deposit(long nanoUsd) {
-        AVAILABLE.addAndGet(this, nanoUsd);
-    }
-
-    /** Returns to the broker as much of this as no thread has reserved. */
-    void giveBack(long nanoUsd) {
-        returnedNanoUsd +=
-                Math.min(nanoUsd, AVAILABLE.getAndUpdate(this, available -> Math.max(0, available - nanoUsd)));
-    }
-
-    /** Brings {@code usedNanoUsd} up to date, and returns by how much. */
-    long collectUsed() {
-        touched = 0;
-        long newlyUsed = committedNanoUsd - usedNanoUsd;
-        usedNanoUsd += newlyUsed;
-        return newlyUsed;
+    long collectMisses() {
+        long misses = get(MISSES) - get(MISSES_COLLECTED);
+        add(MISSES_COLLECTED, misses);
+        return Math.max(0, misses);
     }
 
     /** The largest amount above one ordinary bid that was refused since the last call, or 0. */
     long collectLargeMiss() {
-        long miss = largeMissNanoUsd;
+        long miss = get(LARGE_MISS);
         if (miss > 0) {
-            largeMissNanoUsd = 0;
+            set(LARGE_MISS, 0);
         }
         return miss;
     }
 
-    private void touch() {
-        if (touched == 0 && TOUCHED.compareAndSet(this, 0, 1)) {
-            touchedSlices.add(this);
+    /** Brings the used total up to date, and returns by how much. */
+    long collectUsed() {
+        long newlyUsed = (long) ATOMIC.getVolatile(page, start + COMMITTED) - get(USED);
+        add(USED, newlyUsed);
+        return newlyUsed;
+    }
+
+    void deposit(long nanoUsd) {
+        var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, nanoUsd);
+    }
+
+    /** Returns to the broker as much of this as no thread has reserved. */
+    void giveBack(long nanoUsd) {
+        for (long available = availableNanoUsd(); available > 0; available = availableNanoUsd()) {
+            long taken = Math.min(nanoUsd, available);
+            if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - taken)) {
+                add(RETURNED, taken);
+                return;
+            }
         }
+    }
+
+    @Override
+    protected long unspokenNanoUsd() {
+        return is(RECALLED) ? REFUSAL_NANO_USD : standingNanoUsd();
     }
 }

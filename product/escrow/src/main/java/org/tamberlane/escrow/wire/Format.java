@@ -74,6 +74,9 @@ public final class Format {
 
     /** Reports and plan marks say how long after its bids a campaign's ads may be shown. */
     public static final int SHOWING_DELAYS = 5;
+
+    /** A listing gives the standing bids of the whole fleet, and a renewal has no watermark. */
+    public static final int FLEET_STANDING = 5;
     /** A win whose price may still be corrected keeps its bid's money, and is remembered however many there are. */
     public static final int KEPT_FOR_CORRECTIONS = 5;
 

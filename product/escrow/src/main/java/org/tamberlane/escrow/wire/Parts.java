@@ -14,6 +14,7 @@ import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 
 /** The layouts that messages, tokens and stored files share. Each is the fields of one record. */
@@ -61,7 +62,7 @@ public final class Parts {
                 .flag(listing.open())
                 .number(listing.revision())
                 .number(listing.bidNanoUsd());
-        out.flag(listing.scarce()).number(listing.nextDayMillis()).number(listing.standingBids());
+        listing.standing().write(out.flag(listing.scarce()).number(listing.nextDayMillis()));
     }
 
     public static Listing readListing(WireReader in) {
@@ -75,7 +76,7 @@ public final class Parts {
                 in.amount(),
                 in.flag(),
                 in.more() ? in.amount() : 0,
-                in.more() ? in.index() : 1);
+                in.more() ? Standing.read(in) : Standing.ONE);
     }
 
     public static void writeDefinition(WireWriter out, Definition definition) {

@@ -9,21 +9,26 @@ final class ReportRun {
     private static final int FORFEITS = 2;
     private static final int DELAY = 4;
 
+    /** It has used more than it wanted, beside its standing money. */
+    private static final int OVERDRAWN = 8;
+
     private final int flagBits;
     private long stampMillis;
 
     ReportRun(int format) {
-        flagBits = format >= Format.SHOWING_DELAYS ? 3 : 2;
+        flagBits = format >= Format.SHOWING_DELAYS ? 4 : 2;
     }
 
     void write(WireWriter out, Report report) {
-        int flags = (report.urgent() ? URGENT : 0)
+        long wantedNanoUsd = report.wantedNanoUsd() - report.usedNanoUsd() - report.returnedNanoUsd();
+        int flags = (wantedNanoUsd < 0 ? OVERDRAWN : 0)
+                | (report.urgent() ? URGENT : 0)
                 | (report.forfeitedNanoUsd() != 0 ? FORFEITS : 0)
                 | (report.delaySeconds() > 0 ? DELAY : 0);
         flags &= (1 << flagBits) - 1;
         out.number(report.campaign()).number(((long) report.generation() << flagBits) | flags);
         out.money(report.usedNanoUsd()).money(report.returnedNanoUsd());
-        out.money(report.wantedNanoUsd() - report.usedNanoUsd() - report.returnedNanoUsd());
+        out.money((flags & OVERDRAWN) != 0 ? -wantedNanoUsd : wantedNanoUsd);
         out.difference(report.usedStampMillis() - stampMillis);
         stampMillis = report.usedStampMillis();
         if (report.forfeitedNanoUsd() != 0) {
@@ -40,7 +45,7 @@ final class ReportRun {
         long flags = generationAndFlags & ((1 << flagBits) - 1);
         long usedNanoUsd = in.money();
         long returnedNanoUsd = in.money();
-        long wantedNanoUsd = in.money() + usedNanoUsd + returnedNanoUsd;
+        long wantedNanoUsd = ((flags & OVERDRAWN) != 0 ? -in.money() : in.money()) + usedNanoUsd + returnedNanoUsd;
         stampMillis = WireReader.upTo(Long.MAX_VALUE, stampMillis + in.difference());
         return new Report(
                 campaign,

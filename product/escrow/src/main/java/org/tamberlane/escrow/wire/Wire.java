@@ -150,10 +150,11 @@ public final class Wire {
                         in.amount(),
                         in.amount(),
                         in.flag(),
-                        format == Format.FIRST ? Renewal.NO_WATERMARK : in.amount(),
+                        format == Format.FIRST || format >= Format.FLEET_STANDING ? Renewal.NO_WATERMARK : in.amount(),
                         packed ? in.list(new ReportRun(format)::read) : in.records(Parts::readReport),
                         in.more() ? in.number() : Renewal.NO_KEY,
-                        in.more() ? in.index() : 0);
+                        in.more() ? in.index() : 0,
+                        in.more() && in.flag());
             case REPLY ->
                 new Reply(
                         shard,
@@ -165,7 +166,9 @@ public final class Wire {
                         in.records(Parts::readGrant),
                         in.records(Parts::readListing),
                         in.flag(),
-                        in.record(Parts::readTerms));
+                        in.record(Parts::readTerms),
+                        in.more() ? in.index() : 0,
+                        in.more() && in.flag());
             case ENDED -> new Ended(shard, in.amount());
             case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount());
             case DEFINITIONS -> new Definitions(shard, in.amount(), in.records(Parts::readDefinition));
@@ -192,13 +195,17 @@ public final class Wire {
 
     private static WireWriter writeRenewal(WireWriter out, Renewal renewal, int format) {
         out.number(renewal.lease()).number(renewal.sequence()).number(renewal.lastReply());
-        out.number(renewal.listingsSeen()).flag(renewal.closing()).number(renewal.watermarkMillis());
+        out.number(renewal.listingsSeen()).flag(renewal.closing());
+        if (format < Format.FLEET_STANDING) {
+            out.number(renewal.watermarkMillis());
+        }
         if (format >= Format.PACKED_MESSAGES) {
             out.list(renewal.reports(), new ReportRun(format)::write);
         } else {
             out.records(renewal.reports(), Parts::writeReport);
         }
-        return out.number(renewal.key()).number(renewal.bidders());
+        out.number(renewal.key()).number(renewal.bidders());
+        return out.has(Format.FLEET_STANDING) ? out.flag(renewal.wantsStanding()) : out;
     }
 
     private static WireWriter writeReply(WireWriter out, Reply reply) {
@@ -207,6 +214,8 @@ public final class Wire {
         return out.records(reply.grants(), Parts::writeGrant)
                 .records(reply.listings(), Parts::writeListing)
                 .flag(reply.moreListings())
-                .record(reply.terms(), Parts::writeTerms);
+                .record(reply.terms(), Parts::writeTerms)
+                .number(reply.bidders())
+                .flag(reply.filling());
     }
 }

@@ -25,6 +25,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 
 class WireTest {
@@ -34,7 +35,8 @@ class WireTest {
                 new Message.Open(1, -2, "holder", "region"),
                 new Message.Opened(1, Long.MIN_VALUE, 3),
                 new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
-                new Message.Renewal(1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14),
+                new Message.Renewal(
+                        1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14, true),
                 new Message.Reply(
                         1,
                         2,
@@ -44,8 +46,8 @@ class WireTest {
                         new Stops(false, List.of("a"), List.of("b")),
                         List.of(new Grant(6, 7, 8)),
                         List.of(
-                                new Listing(9, 10, 11, 12, false, 13, 14, true, 15, 1),
-                                new Listing(16, 17, 18, 19, true, 20, 21, false, 22, 23)),
+                                new Listing(9, 10, 11, 12, false, 13, 14, true, 15, Standing.ONE),
+                                new Listing(16, 17, 18, 19, true, 20, 21, false, 22, new Standing(23, 24, 25))),
                         true,
                         new LedgerTerms(3, 15, 16, 17, 18, 19, 22, List.of(new BidCount(20, -21)))),
                 new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),

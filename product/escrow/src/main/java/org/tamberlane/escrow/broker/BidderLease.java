@@ -1,0 +1,224 @@
+package org.tamberlane.escrow.broker;
+
+import static org.tamberlane.escrow.lease.Totals.GRANTED;
+import static org.tamberlane.escrow.lease.Totals.RETURNED;
+import static org.tamberlane.escrow.lease.Totals.USED;
+import static org.tamberlane.escrow.lease.Totals.WANTED;
+
+import java.util.List;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.Totals;
+import org.tamberlane.escrow.lease.Unacknowledged;
+import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.table.RowSet;
+import org.tamberlane.escrow.table.Rows;
+
+/**
+ * A bidder's lease, as its broker knows it. Each account is in the same row as its pool. Money is granted only while the
+ * bidder renews, since that is when it can be sent.
+ */
+final class BidderLease {
+    /** Under a millisecond's work. */
+    private static final int ROWS_FILLED_PER_RENEWAL = 20_000;
+
+    private static final int ALL_ROWS = Integer.MAX_VALUE;
+
+    final long id;
+    final long key;
+
+    private final RegionLease pools;
+    private final Rows rows = new Rows(Totals.WIDTH);
+    private final RowSet urgentWants = new RowSet();
+    private final RowSet otherWants = new RowSet();
+    private final Unacknowledged grants = new Unacknowledged();
+    private long sequence;
+    private long renewedNanos;
+
+    /** The newest that the bidder may have bid under. */
+    private long newestStampMillis;
+
+    /** The wants in the rows below this include the standing money. */
+    private int standingRows;
+
+    /** The broker's own renewal whose reply brings the last of that money. */
+    private long filledByRenewal = Long.MAX_VALUE;
+
+    BidderLease(long id, long key, RegionLease pools, long nowNanos) {
+        this.id = id;
+        this.key = key;
+        this.pools = pools;
+        this.renewedNanos = nowNanos;
+    }
+
+    boolean isOutdated(Renewal renewal) {
+        return renewal.sequence() <= sequence;
+    }
+
+    boolean wasRenewed() {
+        return sequence > 0;
+    }
+
+    boolean isOverdue(long nowNanos) {
+        return nowNanos - renewedNanos >= Terms.LEASE_MILLIS * Terms.NANOS_PER_MILLI;
+    }
+
+    boolean isFilling() {
+        return !pools.hasReplyTo(filledByRenewal) || grants.size() >= Reply.MOST_GRANTS;
+    }
+
+    /** Takes a renewal and grants what it can. Returns false if that has ended the lease. */
+    boolean renew(Renewal renewal, long nowNanos) {
+        grants.acknowledge(Math.min(renewal.lastReply(), sequence), _ -> {});
+        sequence = renewal.sequence();
+        renewedNanos = nowNanos;
+        for (Report report : renewal.reports()) {
+            if (!merge(report, nowNanos)) {
+                expire(nowNanos);
+                return false;
+            }
+        }
+        if (renewal.closing()) {
+            end(false, nowNanos);
+            return false;
+        }
+        if (renewal.wantsStanding() && standingRows != ALL_ROWS) {
+            wantMoreStanding();
+        }
+        serve(urgentWants, true);
+        serve(otherWants, false);
+        return true;
+    }
+
+    /** For the reply to the last renewal, whose permit has this stamp. */
+    List<Grant> grants(long stampMillis) {
+        newestStampMillis = Math.max(newestStampMillis, stampMillis);
+        return grants.send(sequence, Integer.MAX_VALUE, row -> {
+            Pool pool = pools.accounts.at(row);
+            return new Grant(pool.campaign(), pool.generation(), account(row).get(GRANTED));
+        });
+    }
+
+    /** A pool's standing money has changed. */
+    void restand(Pool pool, long moreNanoUsd) {
+        if (pool.row < standingRows) {
+            Totals account = account(pool.row);
+            boolean urgent = stopWaiting(pool, account);
+            account.add(WANTED, moreNanoUsd);
+            startWaiting(pool, account, urgent);
+        }
+    }
+
+    /** A pool has settled, and its row is free. */
+    void forget(int row) {
+        rows.clear(row);
+        urgentWants.remove(row);
+        otherWants.remove(row);
+    }
+
+    /** Ends the lease without the bidder's word, so all that it still had counts as used. Returns the rows visited. */
+    int expire(long nowNanos) {
+        return end(true, nowNanos);
+    }
+
+    /** Returns false for totals that no working bidder could send. */
+    private boolean merge(Report report, long nowNanos) {
+        Pool pool = pools.accounts.find(report.campaign(), report.generation());
+        if (pool == null) {
+            return true;
+        }
+        Totals account = account(pool.row);
+        long used = report.usedNanoUsd() - account.get(USED);
+        long returned = report.returnedNanoUsd() - account.get(RETURNED);
+        if (used < 0 || returned < 0 || used > account.unspentNanoUsd() || returned > account.unspentNanoUsd() - used) {
+            return false;
+        }
+        stopWaiting(pool, account);
+        account.add(USED, used);
+        account.add(RETURNED, returned);
+        account.set(WANTED, report.wantedNanoUsd() + (pool.row < standingRows ? pool.standingNanoUsd() : 0));
+        pool.takeBack(returned);
+        if (used > 0) {
+            pool.hearDelay(report.delaySeconds());
+            pools.use(pool, used, Math.min(report.usedStampMillis(), newestStampMillis), nowNanos);
+        }
+        startWaiting(pool, account, report.urgent());
+        grant(pool, account, report.urgent());
+        return true;
+    }
+
+    private void wantMoreStanding() {
+        int from = standingRows;
+        int to = Math.min(from + ROWS_FILLED_PER_RENEWAL, pools.accounts.size());
+        standingRows = to == pools.accounts.size() ? ALL_ROWS : to;
+        for (int row = from; row < to; row++) {
+            Pool pool = pools.accounts.at(row);
+            restand(pool, pool.standingNanoUsd());
+            pools.changed(pool);
+        }
+        if (standingRows == ALL_ROWS) {
+            filledByRenewal = pools.renewalWithLastChange();
+        }
+    }
+
+    private void serve(RowSet wants, boolean urgent) {
+        RowSet lenders = pools.lenders(urgent);
+        for (int row = wants.nextAlsoIn(lenders, 0);
+                row != RowSet.NONE && grants.size() < Reply.MOST_GRANTS;
+                row = wants.nextAlsoIn(lenders, row + 1)) {
+            grant(pools.accounts.at(row), account(row), urgent);
+        }
+    }
+
+    private void grant(Pool pool, Totals account, boolean urgent) {
+        long more = account.unmetNanoUsd() == 0 ? 0 : pool.lend(account.unmetNanoUsd(), urgent);
+        if (more > 0) {
+            stopWaiting(pool, account);
+            account.add(GRANTED, more);
+            startWaiting(pool, account, urgent);
+            grants.add(account.row, false);
+        }
+        pools.changed(pool);
+    }
+
+    private int end(boolean restIsUsed, long nowNanos) {
+        int count = Math.min(rows.size(), pools.accounts.size());
+        for (int row = 0; row < count; row++) {
+            Totals account = account(row);
+            long rest = account.unspentNanoUsd();
+            if (rest > 0 || account.unmetNanoUsd() > 0) {
+                Pool pool = pools.accounts.at(row);
+                stopWaiting(pool, account);
+                if (restIsUsed && rest > 0) {
+                    pools.forfeit(pool, rest, newestStampMillis, nowNanos);
+                } else {
+                    pool.takeBack(rest);
+                }
+                pools.changed(pool);
+            }
+        }
+        return count;
+    }
+
+    /** Must come before any change of the account. Says whether its want was urgent. */
+    private boolean stopWaiting(Pool pool, Totals account) {
+        boolean urgent = urgentWants.remove(account.row);
+        if (urgent || otherWants.remove(account.row)) {
+            pool.countWant(account.unmetNanoUsd(), urgent, -1);
+        }
+        return urgent;
+    }
+
+    private void startWaiting(Pool pool, Totals account, boolean urgent) {
+        if (account.unmetNanoUsd() > 0) {
+            (urgent ? urgentWants : otherWants).add(account.row);
+            pool.countWant(account.unmetNanoUsd(), urgent, 1);
+        }
+    }
+
+    private Totals account(int row) {
+        return new Totals(rows, row);
+    }
+}

@@ -1,0 +1,209 @@
+package org.tamberlane.escrow.wallet;
+
+import static org.tamberlane.escrow.lease.HeldAccount.BID;
+import static org.tamberlane.escrow.lease.HeldAccount.SCARCE;
+import static org.tamberlane.escrow.lease.HeldAccount.URGENT;
+
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.lease.RecentUse;
+import org.tamberlane.escrow.table.Rows;
+
+/**
+ * What a bidder has seen of one campaign's demand, whatever its leases and generations, and so how much a slice should
+ * hold: the standing bids, because asking after a rare match is too late, plus about a second of the demand, paid for or
+ * missed. A campaign that can afford few standing bids gets a page's worth where a user is browsing. While its money is
+ * scarce, a slice that has gone unusually long without a match gives its money back.
+ *
+ * <p>This is a view of a row, at one moment of a clock that runs only under a permit. Without one no request is matched,
+ * and demand that faded meanwhile would have to be learned anew, by running dry.
+ */
+final class Demand {
+    /** The rows of all campaigns, and their clock. */
+    static final class Table {
+        private final Rows rows = new Rows(WIDTH);
+        private long biddingNanos;
+        private long advancedNanos;
+
+        Table(long nowNanos) {
+            advancedNanos = nowNanos;
+        }
+
+        /** Call it before the permit is replaced, too. */
+        void advance(Permit permit, long nowNanos) {
+            biddingNanos += Math.clamp(permit.untilNanos() - advancedNanos, 0, Math.max(0, nowNanos - advancedNanos));
+            advancedNanos = nowNanos;
+        }
+
+        Demand of(Slice slice) {
+            return new Demand(slice, rows.page(slice.campaign()), rows.start(slice.campaign()), biddingNanos);
+        }
+    }
+
+    /**
+     * How many misses a slice counts each time that it has all it asked for. After that it is passed over until more
+     * money comes, so a campaign that is held back costs the bidding threads nothing.
+     */
+    private static final int MISSES_TO_COUNT = 64;
+
+    private static final int SCARCE_MISSES_TO_COUNT = 4;
+
+    /** Misses that have brought no money for this long have said all that they can. */
+    private static final long UNPAID_COUNT_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
+
+    /** How much larger than seen the demand is taken to be, when there were too many misses to count. */
+    private static final int UNCOUNTED_FACTOR = 8;
+
+    /** Matches that come together are a page, and its user's next page will come here too, within about this long. */
+    private static final long SESSION_NANOS = 20_000 * Terms.NANOS_PER_MILLI;
+
+    private static final int MOST_PAGE_BIDS = 10;
+
+    private static final int IDLE_GAPS = 3;
+    private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
+
+    /** An impression may be worth many bids. Room is kept for one of up to this many, for a while. */
+    private static final int LARGEST_BIDS = 1_000;
+
+    private static final long LARGE_MEMORY_NANOS = 600_000 * Terms.NANOS_PER_MILLI;
+
+    // Columns
+    private static final int RECENT = 0;
+    private static final int PAGE_BIDS = RECENT + RecentUse.WIDTH;
+    private static final int MATCHED = PAGE_BIDS + 1;
+
+    /** Whether the last match came with another, or within a session of one. */
+    private static final int REPEATED = MATCHED + 1;
+
+    /** When the count of misses ends, or zero if there has been none since the last grant. */
+    private static final int UNPAID_UNTIL = REPEATED + 1;
+
+    private static final int QUIET_SINCE = UNPAID_UNTIL + 1;
+    private static final int USUAL_GAP = QUIET_SINCE + 1;
+    private static final int LARGE_BID = USUAL_GAP + 1;
+    private static final int LARGE_MISSED = LARGE_BID + 1;
+    private static final int WIDTH = LARGE_MISSED + 1;
+
+    private final Slice slice;
+    private final long[] page;
+    private final int start;
+    private final long nowNanos;
+
+    private Demand(Slice slice, long[] page, int start, long nowNanos) {
+        this.slice = slice;
+        this.page = page;
+        this.start = start;
+        this.nowNanos = nowNanos;
+    }
+
+    void onOpened() {
+        set(QUIET_SINCE, nowNanos);
+        set(UNPAID_UNTIL, 0);
+        slice.countMisses(MISSES_TO_COUNT);
+    }
+
+    /** Called before the grant is deposited. */
+    void onGrant() {
+        set(UNPAID_UNTIL, 0);
+        if (get(MATCHED) != 0 && slice.fundingState() == FundingState.NONE) {
+            // It has been blind to matches since it ran dry.
+            set(QUIET_SINCE, nowNanos);
+        }
+        if (slice.unmetNanoUsd() == 0) {
+            slice.countMisses(missesToCount());
+        }
+    }
+
+    /** Sets what the slice wants, and gives back any surplus. */
+    void resize(long newlyUsedNanoUsd) {
+        long bid = slice.get(BID);
+        observe(newlyUsedNanoUsd);
+        long inUse = Math.max(bid, get(LARGE_BID)) + flowNanoUsd();
+        long standing = Math.max(slice.standingBids(), get(PAGE_BIDS)) * bid;
+        long target = inUse + standing - bid;
+        long most = target + inUse;
+        if (holdsScarceMoney() && nowNanos - get(QUIET_SINCE) > LEAST_IDLE_NANOS + IDLE_GAPS * get(USUAL_GAP)) {
+            slice.giveBack(Long.MAX_VALUE);
+            slice.countMisses(missesToCount());
+            set(MATCHED, 0);
+        } else if (slice.unspentNanoUsd() > most) {
+            slice.giveBack(slice.unspentNanoUsd() - target);
+            slice.wantUnspent(target);
+        }
+        long expected = slice.unspentNanoUsd() + slice.unmetNanoUsd();
+        // A dry slice tells its broker of rising demand, however small that is beside the standing bids.
+        long tolerance = (slice.availableNanoUsd() < bid ? inUse : target) / 4;
+        if (expected < Math.max(target - tolerance, Math.min(standing, MOST_PAGE_BIDS * bid)) || expected > most) {
+            slice.wantUnspent(target);
+        }
+        if (slice.unmetNanoUsd() > 0) {
+            // One match says little of where the next will be, so it is no reason to call money back from elsewhere.
+            boolean expectsMore = get(REPEATED) != 0 || get(LARGE_BID) > 0 || slice.is(SCARCE);
+            boolean isLow = slice.availableNanoUsd() < Math.max(inUse, get(PAGE_BIDS) * bid);
+            slice.mark(URGENT, get(MATCHED) != 0 && expectsMore && isLow);
+        }
+    }
+
+    /** Whether time alone could change what the slice should hold. */
+    boolean mayChange() {
+        return holdsScarceMoney()
+                || slice.unspentNanoUsd() + slice.unmetNanoUsd() > slice.standingNanoUsd() + slice.get(BID);
+    }
+
+    private void observe(long newlyUsedNanoUsd) {
+        long bid = Math.max(1, slice.get(BID));
+        long misses = slice.collectMisses();
+        long missed = misses == 0 ? 0 : Math.min(misses, RecentUse.MOST_NANO_USD / bid) * bid;
+        long seen = Math.min(newlyUsedNanoUsd, RecentUse.MOST_NANO_USD) + missed;
+        if (nowNanos - get(QUIET_SINCE) > SESSION_NANOS) {
+            set(PAGE_BIDS, 0);
+        }
+        if (seen > 0) {
+            long gap = (nowNanos - get(QUIET_SINCE)) / Math.max(1, seen / bid / MOST_PAGE_BIDS);
+            set(REPEATED, get(PAGE_BIDS) > 0 || seen > bid ? 1 : 0);
+            set(PAGE_BIDS, Math.max(get(PAGE_BIDS), nextPageBids(seen / bid)));
+            set(USUAL_GAP, get(USUAL_GAP) == 0 ? gap : (get(USUAL_GAP) + gap) / 2);
+            set(QUIET_SINCE, nowNanos);
+            set(MATCHED, 1);
+            boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses();
+            RecentUse.add(page, start + RECENT, lostCount ? UNCOUNTED_FACTOR * seen : seen, nowNanos);
+        }
+        if (misses > 0 && get(UNPAID_UNTIL) == 0) {
+            set(UNPAID_UNTIL, nowNanos + UNPAID_COUNT_NANOS);
+        } else if (misses > 0 && nowNanos > get(UNPAID_UNTIL)) {
+            slice.countMisses(0);
+        }
+        long largeMiss = slice.collectLargeMiss();
+        if (largeMiss > 0 && largeMiss <= LARGEST_BIDS * bid) {
+            set(LARGE_BID, Math.max(get(LARGE_BID), largeMiss));
+            set(LARGE_MISSED, nowNanos);
+        } else if (nowNanos - get(LARGE_MISSED) > LARGE_MEMORY_NANOS) {
+            set(LARGE_BID, 0);
+        }
+    }
+
+    private long flowNanoUsd() {
+        return RecentUse.wholeBidsNanoUsd(page, start + RECENT, slice.get(BID), nowNanos);
+    }
+
+    /** A lone match may be no page at all, and one page's size says little of the next's. */
+    private static int nextPageBids(long matches) {
+        return matches <= 1 ? 2 : matches == 2 ? 6 : MOST_PAGE_BIDS;
+    }
+
+    /** Each miss costs a full match, and scarce money needs to know where there is demand more than how much. */
+    private int missesToCount() {
+        return slice.is(SCARCE) ? SCARCE_MISSES_TO_COUNT : MISSES_TO_COUNT;
+    }
+
+    private boolean holdsScarceMoney() {
+        return slice.is(SCARCE) && slice.availableNanoUsd() > 0;
+    }
+
+    private long get(int column) {
+        return page[start + column];
+    }
+
+    private void set(int column, long value) {
+        page[start + column] = value;
+    }
+}

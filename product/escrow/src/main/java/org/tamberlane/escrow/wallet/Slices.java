@@ -1,0 +1,110 @@
+package org.tamberlane.escrow.wallet;
+
+import static org.tamberlane.escrow.lease.HeldAccount.BID;
+import static org.tamberlane.escrow.lease.HeldAccount.DELAY_SECONDS;
+import static org.tamberlane.escrow.lease.HeldAccount.KEY;
+import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
+import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
+import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
+import static org.tamberlane.escrow.wallet.Slice.LARGE_MISS;
+import static org.tamberlane.escrow.wallet.Slice.MISSES;
+import static org.tamberlane.escrow.wallet.Slice.REVISION;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.function.IntConsumer;
+import org.tamberlane.escrow.lease.ShowingDelay;
+import org.tamberlane.escrow.table.Rows;
+
+/** One lease's {@link Slice}s, as the bidding threads see them. Nothing here takes a lock or makes garbage. */
+final class Slices {
+    private static final VarHandle ROW = MethodHandles.arrayElementVarHandle(int[].class);
+
+    final Rows rows = new Rows(Slice.SLICE_WIDTH);
+
+    /** A bit for each row that a thread has changed since the wallet looked. */
+    private final Rows touched = new Rows(1);
+
+    /** Each is one more than the row, and zero for a campaign that must not bid. */
+    private volatile int[] rowByCampaign = {};
+
+    /** The campaign's row, or {@link Permit#REFUSED}. */
+    int rowOf(int campaign) {
+        int[] known = rowByCampaign;
+        return campaign < known.length ? (int) ROW.getVolatile(known, campaign) - 1 : Permit.REFUSED;
+    }
+
+    long get(int row, int column) {
+        return rows.page(row)[rows.start(row) + column];
+    }
+
+    int reserve(int campaign, long revision, long nanoUsd) {
+        int row = rowOf(campaign);
+        if (row == Permit.REFUSED || get(row, REVISION) != revision) {
+            return Permit.REFUSED;
+        }
+        long[] page = rows.page(row);
+        int start = rows.start(row);
+        for (long available; (available = (long) ATOMIC.getVolatile(page, start + AVAILABLE)) >= nanoUsd; ) {
+            if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - nanoUsd)) {
+                // Until now the row could have settled and gone to another campaign. With money out, it can't.
+                if (page[start + KEY] >>> Integer.SIZE == campaign) {
+                    return row;
+                }
+                cancel(row, nanoUsd);
+                return Permit.REFUSED;
+            }
+        }
+        if (nanoUsd > page[start + BID] && nanoUsd > page[start + LARGE_MISS]) {
+            page[start + LARGE_MISS] = nanoUsd;
+        }
+        page[start + MISSES]++;
+        touch(row);
+        return Permit.REFUSED;
+    }
+
+    void commit(int row, long nanoUsd, int delaySeconds) {
+        long[] page = rows.page(row);
+        int start = rows.start(row);
+        page[start + DELAY_SECONDS] = ShowingDelay.blend((int) page[start + DELAY_SECONDS], delaySeconds);
+        var _ = (long) ATOMIC.getAndAdd(page, start + COMMITTED, nanoUsd);
+        touch(row);
+    }
+
+    void cancel(int row, long nanoUsd) {
+        var _ = (long) ATOMIC.getAndAdd(rows.page(row), rows.start(row) + AVAILABLE, nanoUsd);
+        touch(row);
+    }
+
+    /** For the wallet's thread. {@link Permit#REFUSED} hides the campaign. */
+    void show(int campaign, int row) {
+        var _ = touched.page(Math.max(0, row) / Long.SIZE);
+        if (campaign >= rowByCampaign.length) {
+            rowByCampaign = IntArrays.grow(rowByCampaign, campaign + 1);
+        }
+        if (rowOf(campaign) != row) {
+            ROW.setVolatile(rowByCampaign, campaign, row + 1);
+        }
+    }
+
+    /** For the wallet's thread. A row that is touched again meanwhile is there next time. */
+    void takeTouched(int rowCount, IntConsumer action) {
+        for (int word = 0; word * Long.SIZE < rowCount; word++) {
+            long[] page = touched.page(word);
+            if ((long) ATOMIC.getVolatile(page, touched.start(word)) != 0) {
+                for (long bits = (long) ATOMIC.getAndSet(page, touched.start(word), 0L); bits != 0; bits &= bits - 1) {
+                    action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+                }
+            }
+        }
+    }
+
+    private void touch(int row) {
+        long[] page = touched.page(row / Long.SIZE);
+        int at = touched.start(row / Long.SIZE);
+        if (((long) ATOMIC.getVolatile(page, at) & (1L << row)) == 0) {
+            var _ = (long) ATOMIC.getAndBitwiseOr(page, at, 1L << row);
+        }
+    }
+}
