@@ -1,6 +1,7 @@
 # Gzip
 
 libdeflate inflates every request, through a direct call that leaves no garbage. A body of over 16 KiB is first walked by `BlockCounter`, and refused if it has over 1,024 blocks.
+Answers of 2 KiB or more are compressed by `Gzip`, in Java, with the fixed codes.
 [https-and-gzip.md](https-and-gzip.md) has how libdeflate replaced zlib.
 
 ## The problem
@@ -55,3 +56,18 @@ Each symbol's look-up needs the length of the one before: a mask, a load and a s
 
 We did not build those. A second decoder can start in the middle of a block, as Huffman codes fall into step. But that needs a pass that writes tokens and another that applies them, at about 30 instructions
 a symbol against 20 now. We estimate a gain of an eighth of this stage on an idle core, and none beside a busy sibling thread. An exchange that can leave its requests uncompressed saves all of it.
+
+## Answers
+
+Compressing answers took 11,000 cycles a request on `field`, where one request in twelve gets an answer of 2 KiB or more. Sending them plain would cost nothing, but they shrink to a quarter, and users pay for the bytes.
+They are mostly several bids of one campaign, so nearly all the gain is from repeats: zlib's fastest level made 932 bytes with codes of its own and 1,057 with the fixed ones. So `Gzip` (`a292fcbc`) only finds repeats.
+
+| 328 such answers, of 4,151 bytes on average | Time, against libdeflate's level 1 at about 20 µs | Bytes |
+|---|---|---|
+| libdeflate | 1 | 924 |
+| A hash table that is never cleared | 0.67 | 1,102 |
+| Cleared for each answer, since its stale entries made a branch unpredictable | 0.52 | 1,102 |
+| **The search in a loop of its own, which C2 keeps in registers** | 0.40 | 1,102 |
+
+On text with few repeats, for which we used requests, it takes 0.60 of the time and makes 1,676 bytes of 2,324, against 1,353. In a bidder's profile the stage fell from 8,300 cycles to 3,600.
+Creatives that were deflated beforehand could not share repeats between bids, which is where the gain is.

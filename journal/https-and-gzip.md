@@ -1,5 +1,7 @@
 # HTTPS and gzip
 
+The records and handshakes described here were replaced: see [tls-records.md](tls-records.md). So was the compression of answers: see [gzip.md](gzip.md).
+
 ## The problem
 
 `bench` speaks plain HTTP, and many exchanges don't. After the move to G1, whose pauses come once for every 50 MB of garbage, we timed the

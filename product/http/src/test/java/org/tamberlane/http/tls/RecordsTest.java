@@ -2,12 +2,14 @@ package org.tamberlane.http.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.Algorithm;
 import io.netty.pkitesting.X509Bundle;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
@@ -110,6 +112,22 @@ class RecordsTest {
         receiveInPieces(say(TEXT));
         records.encrypt(NONE, 0, 0, wire.clear(), address, scratch);
         assertThat(wire.position()).isZero();
+    }
+
+    @Test
+    void leavesNoGarbage() throws Exception {
+        connect(Algorithm.ecp256, "TLS_AES_128_GCM_SHA256");
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < 20; i++) { // The first calls link methods.
+            wire.clear().put(say(new byte[1_400])).flip();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            int length = records.decrypt(wire, address, plain, 0, scratch);
+            records.encrypt(plain, 0, length, wire.clear(), address, scratch);
+            least = Math.min(least, threads.getCurrentThreadAllocatedBytes() - before);
+            assertThat(hear()).hasSize(1_400);
+        }
+        assertThat(least).isZero();
     }
 
     private void connect(Algorithm keys, String suite) throws Exception {
