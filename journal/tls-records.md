@@ -20,10 +20,12 @@ The JDK's lead of 2% is about what two processes of one build differ by. It woul
 the public API. So it was removed. BoringSSL's `EVP_AEAD` calls would serve such a layer with no garbage, but tcnative's library does not export them.
 
 On `field` at 5,000 requests a second, where every session is cold, `lab/measure/profile` put the stage at 19,300 cycles against 30,200 for `8187283`. **That is still 13 times the bound.** Java's part and the two
-copies are about 4% of it, and `malloc` 6%, as BoringSSL frees its buffers after every record. The rest is inside the library. Even `bioSetByteBuffer`, which only follows two pointers and stores three fields, has a tenth
+copies are 7% of it, and `malloc` another 7%, as BoringSSL frees its buffers after every record. The rest is inside the library. Even `bioSetByteBuffer`, which only follows two pointers and stores three fields, has 18%
 of the samples, so we infer that misses dominate. The bound assumes a session of two keys that lie together. Only a record layer of our own could have that, and the JDK's showed that it gains little.
 
-Going without the engine mended other things too:
+When this work ended, a `duel` put the whole request thread at 0.932 (0.925–0.938) of `8187283` over HTTPS with gzip, and at 1.41 times the floor where `8187283` was at 1.52. The goal is 1.0, and the other stages were not rebuilt yet.
+
+The rewrite mended other things too:
 
 - The engine closed both directions at a client's `close_notify`. Now that client still gets its answers.
 - A read that brought no plaintext was taken for the start of a record, so the request after a `KeyUpdate` was as old as the update. `Records` now follows the records' headers, and knows. A record that begins in the read that
