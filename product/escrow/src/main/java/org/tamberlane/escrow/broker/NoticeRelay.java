@@ -20,8 +20,6 @@ import org.tamberlane.escrow.wire.PackedNotices;
  * waits here. It may drop any batch, as a bidder repeats a win until it has a receipt.
  */
 final class NoticeRelay {
-    private static final int BATCHES_PER_WINDOW = 4;
-
     /**
      * @param batch notices leave as soon as there are this many
      * @param waitMillis or with the first tick after this long
@@ -106,7 +104,7 @@ final class NoticeRelay {
         while (leader != null && waiting.notices() >= least && sender.hasRoom()) {
             List<Part> parts = new ArrayList<>();
             int notices = 0;
-            int enough = Math.min(rules.batch, Math.ceilDiv(sender.window().size(), BATCHES_PER_WINDOW));
+            int enough = Math.min(rules.batch, sender.window().batchSize());
             while (notices < enough && !waiting.isEmpty()) {
                 Part part = waiting.remove();
                 if (isStale(part.arrivedNanos, nowNanos)) {

@@ -66,6 +66,11 @@ public final class SendWindow {
         return (int) size;
     }
 
+    /** Enough for one message, so that several share the window. */
+    public int batchSize() {
+        return Math.ceilDiv(size(), 4);
+    }
+
     /**
      * Follows an answer that says nothing of the next step's own time.
      *

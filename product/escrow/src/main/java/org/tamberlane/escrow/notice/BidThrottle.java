@@ -37,7 +37,9 @@ final class BidThrottle {
     private static final double RECENT_WINS = 2_000;
 
     private static final double MOSTLY = 0.9;
-    private static final double NEARLY_ALL = 0.99;
+
+    /** For so long after new wins got 503, repeats count as their retries. */
+    private static final long RETRIES_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
 
     /** Minus the logarithm of the share that the past waits have called for. */
     private double lasting;
@@ -48,11 +50,13 @@ final class BidThrottle {
     private boolean behind;
     private long progressNanos;
     private long silenceEndedNanos;
+    private long retriesUntilNanos;
     private long lastNanos;
 
     BidThrottle(long nowNanos) {
         lastNanos = nowNanos;
         silenceEndedNanos = nowNanos;
+        retriesUntilNanos = nowNanos;
     }
 
     /** @param growth how many times as many wins are waiting as when these were taken */
@@ -77,12 +81,14 @@ final class BidThrottle {
         latestWaitSeconds = Math.max(latestWaitSeconds, (HARMLESS_SECONDS + STEP_SECONDS) * shareOfNewWins());
     }
 
-    /**
-     * Fewer bids would not lessen a flood of repeats. But the leader leaves most repeats out of the log, so if it is behind,
-     * they are the retries that too many new wins have caused.
-     */
+    /** Wins that were not pending yet have been refused for the length of the queue. */
+    void refusedNew() {
+        retriesUntilNanos = lastNanos + RETRIES_NANOS;
+    }
+
+    /** Fewer bids would not lessen a flood of repeats, unless those are the retries that too many wins have caused. */
     private double shareOfNewWins() {
-        return behind && repeatShare < NEARLY_ALL ? 1 : 1 - repeatShare;
+        return lastNanos - retriesUntilNanos < 0 ? 1 : 1 - repeatShare;
     }
 
     boolean seesMostlyRepeats() {

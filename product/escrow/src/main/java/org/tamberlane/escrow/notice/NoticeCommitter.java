@@ -81,7 +81,7 @@ public final class NoticeCommitter {
         newWins = new Intake(WIN_GAP_NANOS, new Custody(taker, 0, false));
         newLosses = new Intake(LOSS_GAP_NANOS, Custody.NONE);
         wins = new AwaitedNotices(
-                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId, nowNanos), this::keep);
+                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId, nowNanos), batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
         losses = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
@@ -184,7 +184,7 @@ public final class NoticeCommitter {
         for (Intake.Batch batch : newWins.take(custody, hurry || overloaded, tickNanos)) {
             taken += batch.senders().size();
             if (overloaded) {
-                pending.add(batch.notices(), batch.senders(), DueWins.UNCOUNTED, tickNanos);
+                keep(batch.notices(), batch.senders(), DueWins.UNCOUNTED);
             } else {
                 wins.add(batch, tickNanos);
             }
@@ -195,14 +195,16 @@ public final class NoticeCommitter {
         }
     }
 
-    private void keep(AwaitedNotices.Batch batch) {
-        pending.add(batch.notices, batch.senders, batch.claimFromMillis, tickNanos);
+    private void keep(PackedNotices unanswered, Senders senders, long claimFromMillis) {
+        if (2 * pending.add(unanswered, senders, claimFromMillis, tickNanos) > unanswered.size()) {
+            throttle.refusedNew();
+        }
     }
 
     private void forward(String broker) {
         forwarder.repeat(broker, tickNanos);
         while (forwarder.hasRoom() && !pending.isEmpty()) {
-            List<PendingWins.Batch> next = pending.nextToSend(tickNanos);
+            List<PendingWins.Batch> next = pending.nextToSend(forwarder.window().batchSize(), tickNanos);
             if (next.isEmpty()) {
                 return;
             }

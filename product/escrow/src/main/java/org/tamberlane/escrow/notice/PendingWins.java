@@ -115,8 +115,8 @@ final class PendingWins {
         }
     }
 
-    /** Keeps those of the wins that it does not have, and tells the senders whether all have reached the disk. */
-    void add(PackedNotices wins, Senders senders, long claimFromMillis, long nowNanos) {
+    /** Keeps those of the wins that it does not have, and tells the senders whether all have reached the disk. Returns how many it kept. */
+    int add(PackedNotices wins, Senders senders, long claimFromMillis, long nowNanos) {
         List<Notice> fresh = wins.unpack().stream()
                 .filter(win -> contents.add(Content.of(win)))
                 .map(asForwarded)
@@ -129,6 +129,7 @@ final class PendingWins {
         }
         waiters.add(new Waiter(senders, lastPosition, nowNanos));
         waitingSenders += senders.size();
+        return fresh.size();
     }
 
     void tick(long nowNanos) {
@@ -140,7 +141,7 @@ final class PendingWins {
     }
 
     /** The next batches to forward in one message. The oldest go first, unless the disk is not taking the newest. */
-    List<Batch> nextToSend(long nowNanos) {
+    List<Batch> nextToSend(int enough, long nowNanos) {
         Segment oldest = null;
         if (unsavedAndUnsent.isEmpty() || !isDiskFailing(nowNanos)) {
             oldest = segments.stream()
@@ -151,7 +152,7 @@ final class PendingWins {
         var from = oldest == null ? unsavedAndUnsent : oldest.unsent;
         List<Batch> next = new ArrayList<>();
         for (int wins = 0;
-                wins < Intake.MOST_IN_BATCH / 2 && !from.isEmpty();
+                wins < Math.min(enough, Intake.MOST_IN_BATCH / 2) && !from.isEmpty();
                 wins += next.getLast().wins.size()) {
             next.add(from.removeFirst());
         }
