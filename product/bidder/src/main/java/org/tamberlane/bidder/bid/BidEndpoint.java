@@ -11,8 +11,8 @@ import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
@@ -140,7 +140,7 @@ public final class BidEndpoint {
     }
 
     /** Whether a bid's win window has passed, as far as this bidder has heard from the ledger. */
-    public boolean isPastWindow(Bid bid) {
+    public boolean isPastWindow(NoticeFields bid) {
         Permit permit = parts.wallets().get(bid.shard()).permit();
         return permit.stampMillis() - bid.stampMillis() > permit.winWindowMillis();
     }

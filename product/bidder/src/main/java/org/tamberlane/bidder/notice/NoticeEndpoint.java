@@ -4,15 +4,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
-import org.tamberlane.bidder.notice.NoticeUrls.Reading;
 import org.tamberlane.bidder.route.Target;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.http.Answers;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
@@ -27,18 +27,23 @@ public final class NoticeEndpoint {
     private final List<NoticeCommitter> committersByShard;
     private final NoticeCommitter.Sender winSender;
     private final NoticeCommitter.Sender lossSender;
-    private final Predicate<Bid> isPastWindow;
+    private final Predicate<NoticeFields> isPastWindow;
     private final Meters meters;
+    private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
 
     public NoticeEndpoint(
-            List<NoticeCommitter> committersByShard, Answers answers, Predicate<Bid> isPastWindow, Meters meters) {
+            List<NoticeCommitter> committersByShard,
+            Answers answers,
+            Predicate<NoticeFields> isPastWindow,
+            Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         this.committersByShard = new ArrayList<>(committersByShard);
         winSender = senderOf(NoticeUrls.WIN, answers);
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
         this.meters = meters;
+        newMeters = meters::forExchange;
     }
 
     private NoticeCommitter.Sender senderOf(String kind, Answers answers) {
@@ -47,29 +52,26 @@ public final class NoticeEndpoint {
 
     /** Returns whether the token is ours. */
     public boolean handle(Target target, NoticeUrls urls, Responder responder) {
-        Reading reading = urls.read(target, System.currentTimeMillis());
-        if (reading instanceof Reading.Settle(var notice) && notice.bid().shard() < committersByShard.size()) {
-            if (notice.kind() != Notice.Kind.FINAL_LOSS) {
-                metersByExchange
-                        .computeIfAbsent(notice.bid().exchange(), meters::forExchange)
-                        .countWin(isPastWindow.test(notice.bid()), notice.kind() == Notice.Kind.UNPRICED_WIN);
-            }
-            int ticket = responder.defer();
-            committersByShard
-                    .get(notice.bid().shard())
-                    .submit(notice, target.kind().equals(NoticeUrls.WIN) ? winSender : lossSender, ticket);
-        } else if (reading instanceof Reading.Settle || reading == Reading.Nothing.TOO_NEW) {
-            // This bidder has too few shards in its fleet file, or is too old, and stops as soon as the ledger says so.
-            responder.send(count(target.kind(), NoticeOutcome.UNSAVED));
-        } else {
-            boolean ours = reading == Reading.Nothing.NOT_BILLABLE;
-            responder.send(count(target.kind(), ours ? NoticeOutcome.NOT_BILLABLE : NoticeOutcome.NOT_OURS));
+        NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis());
+        NoticeFields notice = urls.notice();
+        if (atOnce != null || notice.shard() >= committersByShard.size()) {
+            // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
+            responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));
+            return atOnce != NoticeOutcome.NOT_OURS;
         }
-        return reading != Reading.Nothing.NOT_OURS;
+        if (!notice.isLoss()) {
+            metersByExchange
+                    .computeIfAbsent(notice.exchange(), newMeters)
+                    .countWin(isPastWindow.test(notice), notice.kind() == Notice.Kind.UNPRICED_WIN);
+        }
+        committersByShard
+                .get(notice.shard())
+                .submit(notice, notice.isLoss() ? lossSender : winSender, responder.defer());
+        return true;
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {
-        return urls.read(target, 0) != Reading.Nothing.NOT_OURS;
+        return urls.read(target, 0) != NoticeOutcome.NOT_OURS;
     }
 
     /** False while further notices should wait in their sockets. */

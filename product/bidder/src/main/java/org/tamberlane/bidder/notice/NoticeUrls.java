@@ -6,8 +6,7 @@ import static org.tamberlane.auction.Bid.costNanoUsd;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Objects;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
@@ -16,12 +15,14 @@ import org.tamberlane.auction.request.Imp;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
 import org.tamberlane.escrow.wire.NewerFormatException;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.TextRange;
 
 /**
  * Writes and reads notice URLs, for one thread: {@code /win/TOKEN?price=MACRO} and {@code /loss/TOKEN?reason=MACRO}.
@@ -31,26 +32,15 @@ public final class NoticeUrls {
     public static final String WIN = "win";
     public static final String LOSS = "loss";
 
-    /** What a notice URL asks for. */
-    public sealed interface Reading {
-        record Settle(Notice notice) implements Reading {}
-
-        enum Nothing implements Reading {
-            NOT_OURS,
-            /** Signed by one of our keys, in a format that only a later version can read. */
-            TOO_NEW,
-            /** An audit rendering, a test bid, or a loss notice that reports no loss. */
-            NOT_BILLABLE
-        }
-    }
-
-    private static final Pattern BEFORE_MULTIPLIER = Pattern.compile("(?i)(;|%3B)qty(=|%3D)");
+    /** What may stand before a multiplier, in any case, as some exchanges escape it. */
+    private static final String[] BEFORE_MULTIPLIER = {";qty=", ";qty%3d", "%3bqty=", "%3bqty%3d"};
 
     private static final byte[] PRICE = "?price=".getBytes(ISO_8859_1);
     private static final byte[] REASON = ("?reason=" + LossReason.MACRO).getBytes(ISO_8859_1);
 
     private final Settings settings;
     private final Tokens tokens;
+    private final NoticeFields notice = new NoticeFields();
     private final byte[] winStart;
     private final byte[] lossStart;
 
@@ -74,64 +64,102 @@ public final class NoticeUrls {
         out.raw(lossStart).raw(tokens.sign(Purpose.LOSS, token)).raw(REASON);
     }
 
-    public Reading read(Target target, long wallMillis) {
+    /** Null if the URL settles a bid, which {@link #notice} then has until the next call. Otherwise, why it does not. */
+    public @Nullable NoticeOutcome read(Target target, long wallMillis) {
         Purpose purpose = target.kind().equals(WIN) ? Purpose.WIN : Purpose.LOSS;
-        byte[] text = target.name().getBytes(ISO_8859_1);
-        Token verified;
+        Token token;
         try {
-            verified = tokens.verify(purpose, text, 0, text.length);
+            token = tokens.verify(purpose, target.bytes(), target.nameFrom(), target.nameTo());
         } catch (NewerFormatException _) {
-            return Reading.Nothing.TOO_NEW;
+            // One of our keys signed it, and a later version can read it.
+            return NoticeOutcome.UNSAVED;
         }
-        if (verified == null) {
-            return Reading.Nothing.NOT_OURS;
+        if (token == null) {
+            return NoticeOutcome.NOT_OURS;
         }
-        Bid bid = verified.bid();
-        if (bid.reservedNanoUsd() == 0) {
-            return Reading.Nothing.NOT_BILLABLE;
+        int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");
+        int to = target.valueTo(from);
+        // A test bid reserves nothing.
+        if (token.reservedNanoUsd == 0
+                || (purpose == Purpose.LOSS && !LossReason.meansLost(target.bytes(), from, to))) {
+            return NoticeOutcome.NOT_BILLABLE;
         }
+        takeBid(token);
         if (purpose == Purpose.LOSS) {
-            byte[] reason =
-                    Objects.requireNonNullElse(target.parameter("reason"), "").getBytes(ISO_8859_1);
-            return LossReason.meansLost(reason, 0, reason.length)
-                    ? new Reading.Settle(new Notice(Notice.Kind.FINAL_LOSS, bid, 0, wallMillis))
-                    : Reading.Nothing.NOT_BILLABLE;
+            notice.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.timeMillis, wallMillis);
+            return null;
         }
-        return readWin(verified, Objects.requireNonNullElse(target.parameter("price"), ""), wallMillis);
+        return readWin(token, target.bytes(), from, to, wallMillis);
     }
 
-    private Reading readWin(Token token, String terms, long wallMillis) {
-        Bid bid = token.bid();
-        String[] priceAndMultiplier = BEFORE_MULTIPLIER.split(terms, 2);
-        byte[] multiplier = (priceAndMultiplier.length > 1 ? priceAndMultiplier[1] : "").getBytes(ISO_8859_1);
-        long stated = NoticeMultiplier.millionths(multiplier, 0, multiplier.length);
-        long millionths = stated > 0 ? stated : bid.quantityMillionths();
-        Notice.Kind priced = stated > 0 || bid.quantityMillionths() == Imp.ONE_IN_MILLIONTHS
-                ? Notice.Kind.WIN
-                : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
+    public NoticeFields notice() {
+        return notice;
+    }
+
+    private void takeBid(Token token) {
+        notice.setAccount(token.shard, token.campaign, token.generation, token.day, token.epoch)
+                .setBid(token.lease, token.thread, token.number, token.stampMillis, token.source)
+                .setAmounts(token.reservedNanoUsd, token.quantityMillionths);
+        copy(token.exchange, notice.exchangeText());
+        copy(token.creative, notice.creativeText());
+        copy(token.requestId, notice.requestIdText());
+        copy(token.impId, notice.impIdText());
+    }
+
+    private static void copy(Token.Span text, TextRange into) {
+        into.set(text.bytes, text.from, text.from + text.length);
+    }
+
+    private @Nullable NoticeOutcome readWin(Token token, byte[] terms, int from, int to, long wallMillis) {
+        int priceTo = from;
+        while (priceTo < to && afterMark(terms, priceTo, to) == priceTo) {
+            priceTo++;
+        }
+        long stated = NoticeMultiplier.millionths(terms, afterMark(terms, priceTo, to), to);
+        long millionths = stated > 0 ? stated : token.quantityMillionths;
         // An exchange that has left the fleet file takes its price unit with it.
-        Exchange exchange = settings.exchangesByName().get(bid.exchange());
-        byte[] price = priceAndMultiplier[0].getBytes(ISO_8859_1);
+        Exchange exchange = settings.exchangesByName().get(notice.exchange());
         long cpmNanoUsd = exchange == null
                 ? PriceFormat.UNREADABLE
-                : exchange.auction().price().read(price, 0, price.length);
+                : exchange.auction().price().read(terms, from, priceTo);
         if (cpmNanoUsd == PriceFormat.AUDIT) {
-            return Reading.Nothing.NOT_BILLABLE;
+            return NoticeOutcome.NOT_BILLABLE;
         }
         if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
-            return new Reading.Settle(
-                    new Notice(Notice.Kind.UNPRICED_WIN, bid, costAtBidNanoUsd(millionths, bid), wallMillis));
+            notice.setOutcome(
+                    Notice.Kind.UNPRICED_WIN, costAtBidNanoUsd(millionths, token), token.timeMillis, wallMillis);
+        } else {
+            // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
+            boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths == Imp.ONE_IN_MILLIONTHS);
+            Notice.Kind kind = isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
+            notice.setOutcome(kind, costNanoUsd(cpmNanoUsd, millionths), token.timeMillis, wallMillis);
         }
-        // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
-        Notice.Kind kind = cpmNanoUsd == 0 ? Notice.Kind.WIN_WITHOUT_MULTIPLIER : priced;
-        return new Reading.Settle(new Notice(kind, bid, costNanoUsd(cpmNanoUsd, millionths), wallMillis));
+        return null;
+    }
+
+    /** Where the multiplier starts, if what stands before one is at this place, and otherwise that place. */
+    private static int afterMark(byte[] terms, int at, int to) {
+        if (at < to && (terms[at] == ';' || terms[at] == '%')) {
+            for (String mark : BEFORE_MULTIPLIER) {
+                int same = 0;
+                while (same < mark.length()
+                        && at + same < to
+                        && Character.toLowerCase((char) terms[at + same]) == mark.charAt(same)) {
+                    same++;
+                }
+                if (same == mark.length()) {
+                    return at + same;
+                }
+            }
+        }
+        return at;
     }
 
     /** What the impressions won cost at the price bid. */
-    private static long costAtBidNanoUsd(long millionths, Bid bid) {
-        return BigDecimal.valueOf(bid.reservedNanoUsd())
+    private static long costAtBidNanoUsd(long millionths, Token token) {
+        return BigDecimal.valueOf(token.reservedNanoUsd)
                 .multiply(BigDecimal.valueOf(millionths))
-                .divide(BigDecimal.valueOf(bid.quantityMillionths()), 0, RoundingMode.CEILING)
+                .divide(BigDecimal.valueOf(token.quantityMillionths), 0, RoundingMode.CEILING)
                 .min(BEYOND_ANY_BUDGET)
                 .longValueExact();
     }

@@ -41,7 +41,8 @@ public final class NoticeFuzzer {
 
     private static void check(String url) {
         Target target = Target.parse(url);
-        if (URLS.read(target, 0) instanceof NoticeUrls.Reading.Settle(Notice notice)) {
+        if (URLS.read(target, 0) == null) {
+            Notice notice = URLS.notice().notice();
             boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
             assertThat(isLoss ? List.of(LOSS_TOKEN) : WIN_TOKENS).contains(target.name());
             assertThat(notice.costNanoUsd()).isBetween(0L, org.tamberlane.auction.Bid.BEYOND_ANY_BUDGET.longValue());

@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.bidder.notice.NoticeUrls.Reading;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 
 class NoticeUrlsTest {
@@ -31,14 +31,14 @@ class NoticeUrlsTest {
         "a/b?c, UNPRICED_WIN, 2500000",
     })
     void pricesAWin(String price, Notice.Kind kind, long costNanoUsd) {
-        assertThat(read(urls, winUrl(bid, price))).isEqualTo(new Reading.Settle(new Notice(kind, bid, costNanoUsd, 0)));
+        assertThat(read(urls, winUrl(bid, price))).isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
     }
 
     @Test
     void multipliesByTheQuantity() {
         Bid several = Samples.bid(1, "plain", 30_300_000);
         assertThat(read(urls, winUrl(several, "2.50")))
-                .isEqualTo(new Reading.Settle(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, several, 75_750_000, 0)));
+                .isEqualTo(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, several, 75_750_000, 0));
     }
 
     @ParameterizedTest
@@ -50,7 +50,7 @@ class NoticeUrlsTest {
     void aPriceUnderTheLeastIsUnreadable(String price, Notice.Kind kind, long costNanoUsd) {
         var out = new JsonOutput();
         urls.writeWin(Token.of(bid, 1_000_000_000), price, out);
-        assertThat(read(urls, out.toString())).isEqualTo(new Reading.Settle(new Notice(kind, bid, costNanoUsd, 0)));
+        assertThat(read(urls, out.toString())).isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
     }
 
     /** The bid is for 40 impressions at a CPM of $0.0625. */
@@ -72,7 +72,7 @@ class NoticeUrlsTest {
     void costsWhatTheStatedMultiplierBills(String price, String multiplier, Notice.Kind kind, long costNanoUsd) {
         Bid several = Samples.bid(1, "plain", 40_000_000);
         String url = winUrl(several, price).replace("${AUCTION_MULTIPLIER}", multiplier);
-        var expected = new Reading.Settle(new Notice(kind, several, costNanoUsd, 0));
+        var expected = new Notice(kind, several, costNanoUsd, 0);
         assertThat(read(urls, url)).isEqualTo(expected);
         assertThat(read(urls, url.replace(";qty=", "%3Bqty%3D"))).isEqualTo(expected);
         assertThat(winUrl(bid, price)).doesNotContain("qty=");
@@ -81,31 +81,30 @@ class NoticeUrlsTest {
     @Test
     void anAbsurdPriceForAnAbsurdQuantityIsStillRead() {
         assertThat(read(urls, winUrl(Samples.bid(1, "plain", 80_000_000_000_000L), "1000000")))
-                .isInstanceOf(Reading.Settle.class);
+                .isInstanceOf(Notice.class);
     }
 
     @Test
     void anAuditAndALossThatIsNoLossSettleNothing() {
-        assertThat(read(urls, winUrl(bid, "AUDIT"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
-        assertThat(read(urls, lossUrl("0"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
-        assertThat(read(urls, lossUrl("${AUCTION_LOSS}"))).isEqualTo(Reading.Nothing.NOT_BILLABLE);
-        assertThat(read(urls, lossUrl("102")))
-                .isEqualTo(new Reading.Settle(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, 0)));
+        assertThat(read(urls, winUrl(bid, "AUDIT"))).isEqualTo(NoticeOutcome.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("0"))).isEqualTo(NoticeOutcome.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("${AUCTION_LOSS}"))).isEqualTo(NoticeOutcome.NOT_BILLABLE);
+        assertThat(read(urls, lossUrl("102"))).isEqualTo(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, 0));
     }
 
     @Test
     void aTokenServesOnlyItsOwnPurpose() {
         assertThat(read(urls, winUrl(bid, "1&reason=102").replace("/win/", "/loss/")))
-                .isEqualTo(Reading.Nothing.NOT_OURS);
-        assertThat(read(urls, lossUrl("1&price=1").replace("/loss/", "/win/"))).isEqualTo(Reading.Nothing.NOT_OURS);
+                .isEqualTo(NoticeOutcome.NOT_OURS);
+        assertThat(read(urls, lossUrl("1&price=1").replace("/loss/", "/win/"))).isEqualTo(NoticeOutcome.NOT_OURS);
     }
 
     @Test
     void anOldKeyVerifiesUntilItIsRemoved() {
         var rotated = new NoticeUrls(Samples.settings(Map.of("1", new byte[] {1}, "2", new byte[] {2}), "2"));
         var retired = new NoticeUrls(Samples.settings(Map.of("2", new byte[] {2}), "2"));
-        assertThat(read(rotated, winUrl(bid, "1"))).isInstanceOf(Reading.Settle.class);
-        assertThat(read(retired, winUrl(bid, "1"))).isEqualTo(Reading.Nothing.NOT_OURS);
+        assertThat(read(rotated, winUrl(bid, "1"))).isInstanceOf(Notice.class);
+        assertThat(read(retired, winUrl(bid, "1"))).isEqualTo(NoticeOutcome.NOT_OURS);
     }
 
     @Test
@@ -130,7 +129,9 @@ class NoticeUrlsTest {
         return out.toString().replace("${AUCTION_LOSS}", reason);
     }
 
-    private static Reading read(NoticeUrls reader, String url) {
-        return reader.read(Target.parse(url), 0);
+    /** The notice, or why there is none. */
+    private static Object read(NoticeUrls reader, String url) {
+        NoticeOutcome outcome = reader.read(Target.parse(url), 0);
+        return outcome == null ? reader.notice().notice() : outcome;
     }
 }

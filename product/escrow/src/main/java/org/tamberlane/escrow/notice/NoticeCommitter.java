@@ -81,7 +81,8 @@ public final class NoticeCommitter {
         newWins = new Intake(WIN_GAP_NANOS, new Custody(taker, 0, false));
         newLosses = new Intake(LOSS_GAP_NANOS, Custody.NONE);
         wins = new AwaitedNotices(
-                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId, nowNanos), batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
+                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId, nowNanos),
+                batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
         losses = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
