@@ -1,6 +1,7 @@
 package org.tamberlane.books;
 
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -8,6 +9,10 @@ import org.tamberlane.escrow.wire.WireWriter;
 public record BidKey(long lease, int thread, long number) {
     public static BidKey of(Bid bid) {
         return new BidKey(bid.lease(), bid.thread(), bid.number());
+    }
+
+    public static BidKey of(NoticeFields notice) {
+        return new BidKey(notice.lease(), notice.thread(), notice.number());
     }
 
     public static void write(WireWriter out, BidKey key) {

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
@@ -67,17 +66,17 @@ public final class Books {
     }
 
     /** Applies a log entry that {@link CommandCodec} wrote. */
-    public List<Result> apply(byte[] entry, Consumer<WinRow> winLog) {
+    public List<Result> apply(byte[] entry, WinSink winLog) {
         return apply(CommandCodec.decode(entry), winLog);
     }
 
     /** Applies commands as an entry of the newest format. */
-    public List<Result> apply(List<Command> commands, Consumer<WinRow> winLog) {
+    public List<Result> apply(List<Command> commands, WinSink winLog) {
         return apply(new LogEntry(Format.NEWEST, commands), winLog);
     }
 
     /** Returns a result for each command, and hands each new win to {@code winLog}. */
-    public List<Result> apply(LogEntry entry, Consumer<WinRow> winLog) {
+    public List<Result> apply(LogEntry entry, WinSink winLog) {
         state.raiseFormat(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
@@ -90,7 +89,7 @@ public final class Books {
      * As {@link #apply}, but it throws only for an entry that a later version must read. An unreadable entry is refused.
      * A command that throws stops all bidding, as the money may now be wrong; wins are still taken.
      */
-    public List<Result> applyLogged(byte[] bytes, Consumer<WinRow> winLog) {
+    public List<Result> applyLogged(byte[] bytes, WinSink winLog) {
         LogEntry entry;
         try {
             entry = CommandCodec.decode(bytes);
@@ -117,7 +116,7 @@ public final class Books {
         return results;
     }
 
-    private Result apply(Command command, Consumer<WinRow> winLog) {
+    private Result apply(Command command, WinSink winLog) {
         return CommandCheck.whyRefused(command, state)
                 .<Result>map(Result.Refused::new)
                 .orElseGet(() -> state.apply(command, winLog));

@@ -3,6 +3,7 @@ package org.tamberlane.books;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,14 +18,14 @@ public record RecordedWin(
         int day, long costNanoUsd, long chargedNanoUsd, long aboveBidNanoUsd, Timing timing, Notice.Kind basis) {
     private static final Timing[] TIMINGS = Timing.values();
 
-    public static RecordedWin of(Notice notice, int day, long chargedNanoUsd, Timing timing) {
+    public static RecordedWin of(NoticeFields notice, int day, long chargedNanoUsd, Timing timing) {
         long aboveBid = notice.costNanoUsd() - priceNanoUsd(notice);
         return new RecordedWin(day, notice.costNanoUsd(), chargedNanoUsd, aboveBid, timing, notice.kind());
     }
 
     /** The most that a campaign is charged for a notice. */
-    public static long priceNanoUsd(Notice notice) {
-        return Math.min(notice.costNanoUsd(), notice.bid().reservedNanoUsd());
+    public static long priceNanoUsd(NoticeFields notice) {
+        return Math.min(notice.costNanoUsd(), notice.reservedNanoUsd());
     }
 
     /** What it was charged, or would have been if its money had still been held. */
@@ -52,7 +53,7 @@ public record RecordedWin(
     }
 
     /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
-    public boolean isRepricedBy(Notice notice) {
+    public boolean isRepricedBy(NoticeFields notice) {
         return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
     }
 

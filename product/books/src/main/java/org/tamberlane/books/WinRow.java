@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
 
 /**
  * One line of the win log: a win, or a correction of one, whose amounts are differences. The rows of a campaign and day
@@ -32,7 +33,12 @@ public record WinRow(
 
     /** A win on its bid's day, with no more said of it than the first formats did. */
     public WinRow(String campaign, Notice notice, long chargedNanoUsd, Timing timing) {
-        this(campaign, notice, RecordedWin.of(notice, notice.bid().day(), chargedNanoUsd, timing), null, 0);
+        this(
+                campaign,
+                notice,
+                RecordedWin.of(new NoticeFields().set(notice), notice.bid().day(), chargedNanoUsd, timing),
+                null,
+                0);
     }
 
     public Bid bid() {

@@ -112,8 +112,8 @@ final class ChangeCases {
             long stranded = 0;
             for (LedgerAccount account : market.book(line).accounts()) {
                 if (lostBrokers.contains(account.lease().holder())) {
-                    stranded += account.grantedNanoUsd
-                            - account.returnedNanoUsd
+                    stranded += account.grantedNanoUsd()
+                            - account.returnedNanoUsd()
                             - line.bidsByLease[(int) account.lease().id()] * line.priceNanoUsd;
                 }
             }

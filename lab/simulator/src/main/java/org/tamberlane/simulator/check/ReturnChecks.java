@@ -54,7 +54,7 @@ public final class ReturnChecks {
                         books.state().timeline().settings().winWindowMillis());
         for (BrokerLease lease : books.state().leases()) {
             long expiredForMillis = ledgerMillis - lease.renewedMillis() - LEASE_MILLIS;
-            if (expiredForMillis >= 0 && !lease.accounts().isEmpty()) {
+            if (expiredForMillis >= 0 && lease.accountCount() > 0) {
                 tally.add(Figure.EXPIRED_LEASES, expired.add(new LeaseId(shard, lease.id())) ? 1 : 0);
                 if (expiredForMillis > RETURN_MILLIS) {
                     checkHeld(lease, windows(shard), expiredForMillis, ledgerMillis);

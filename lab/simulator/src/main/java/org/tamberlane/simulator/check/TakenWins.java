@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.tamberlane.books.RecordedWin;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
@@ -164,7 +165,13 @@ final class TakenWins {
                 .filter(copy -> copy.is(notice))
                 .toList();
         boolean allTimely = same.stream().allMatch(copy -> copy.timely);
-        if (allTimely && !sent.lost && !sent.isChargedInFull()) {
+        // A later notice in the same entry may have raised the price too late.
+        RecordedWin win = sent.recorded;
+        boolean raisedSince = win != null
+                && notice.kind() != Notice.Kind.WIN
+                && win.costNanoUsd() != notice.costNanoUsd()
+                && win.chargedNanoUsd() >= Math.min(notice.costNanoUsd(), sent.bid.reservedNanoUsd());
+        if (allTimely && !sent.lost && !sent.isChargedInFull() && !raisedSince) {
             throw new Violation(
                     "%s took the win of %s in time and stayed connected, but it is on record as %s",
                     same.getFirst().bidder, sent.bid.id(), sent.recorded);

@@ -12,6 +12,7 @@ final class BooksMutants {
     private static final String BOOK = "books/state/CampaignBook";
     private static final String TIMELINE = "books/state/Timeline";
     private static final String CHARGES = "books/state/Charges";
+    private static final String SUMS = "books/state/Sums";
     private static final String DAYS = "books/state/Days";
 
     private BooksMutants() {}
@@ -30,16 +31,13 @@ final class BooksMutants {
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                                 "a win opens a day that the backup never had",
-                                new Edit("books/state/Outcomes", "timeline.epochs.mayHaveMissedDayOf(bid)", "false"))
+                                new Edit("books/state/Outcomes", "timeline.epochs.mayHaveMissedDayOf(notice)", "false"))
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
-                        "late write-offs count against their day", new Edit(BOOK, "- lateWriteOffsNanoUsd(day)", "")),
+                        "late write-offs count against their day", new Edit(SUMS, "- lateWriteOffsNanoUsd(day)", "")),
                 new Mutant(
                         "late write-offs count against a total budget",
-                        new Edit(
-                                BOOK,
-                                "lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd()",
-                                "lifetimeCommittedNanoUsd()")),
+                        new Edit(SUMS, "- rows.get(campaign, LIFETIME_LATE_WRITE_OFFS)", "")),
                 new Mutant(
                                 "no money waits for a longer window than it was leased for",
                                 new Edit(TIMELINE, "return !pastWindows.isEmpty() &&", "return false &&"))
@@ -82,6 +80,11 @@ final class BooksMutants {
                                 "money that was leased before the window was raised does not wait for it",
                                 new Edit(TIMELINE, "format < Format.WINDOW_PERIODS", "true"))
                         .in(Scenario.WINDOWS),
+                new Mutant(
+                        "the ledger repeats a grant until it is acknowledged",
+                        new Edit("books/state/BrokerLease", "firstSentIn.getLong(i) > reply ||", "")),
+                new Mutant("a snapshot keeps the sums that it was taken with", new Edit(SUMS, "snapshots++;", ""))
+                        .under(Fault.SNAPSHOT),
                 new Mutant(
                         "a new price is listed",
                         new Edit("books/state/CampaignTable", "|| book.terms.bidNanoUsd() != before.bidNanoUsd()", "")),

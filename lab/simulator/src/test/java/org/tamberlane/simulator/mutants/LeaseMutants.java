@@ -7,8 +7,9 @@ import org.tamberlane.simulator.scenario.Scenario;
 
 /** The rules of leases, periods and time. */
 final class LeaseMutants {
-    private static final String LEASE = "escrow/lease/Lease";
+
     private static final String BIDDER_LEASE = "escrow/broker/BidderLease";
+    private static final String LEDGER_LEASES = "books/state/Leases";
     private static final String OUTCOMES = "books/state/Outcomes";
     private static final String CHARGES = "books/state/Charges";
     private static final String WALL_CLOCK = "books/state/WallClock";
@@ -42,16 +43,15 @@ final class LeaseMutants {
                 new Mutant(
                         "a reply repeats recalls until they are acknowledged",
                         new Edit(
-                                LEASE,
-                                "listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1)",
-                                "unsent(listings, renewal.listingsSeen())"),
-                        new Edit(LEASE, "private boolean ended;", """
-                                private boolean ended;
-                                private long sent;
-                                private List<Listing> unsent(Feed<Listing> listings, long seen) {
-                                    long after = Math.max(sent, seen);
-                                    sent = listings.lastSequence();
-                                    return listings.page(after, Reply.MOST_LISTINGS, _ -> 1);
+                                LEDGER_LEASES,
+                                "campaigns.listings.page(renewal.listingsSeen(),",
+                                "campaigns.listings.page(unsent(lease, renewal.listingsSeen()),"),
+                        new Edit(LEDGER_LEASES, "private long nextId = 1;", """
+                                private long nextId = 1;
+                                private final java.util.Map<Long, Long> sent = new java.util.HashMap<>();
+                                private long unsent(BrokerLease lease, long seen) {
+                                    Long before = sent.put(lease.id(), campaigns.listings.lastSequence());
+                                    return Math.max(before == null ? 0 : before, seen);
                                 }""")),
                 new Mutant(
                         "a bidder's lease ends with its broker's",
@@ -74,8 +74,13 @@ final class LeaseMutants {
                                 case Renewal renewal -> {""")),
                 new Mutant(
                         "what an expired holder still had counts as used",
-                        new Edit(LEASE, "end(grantor, true);", "end(grantor, false);")),
-                new Mutant("expiry is final", new Edit(LEASE, "if (ended) { return Outcome.ENDED; }", "ended = false;"))
+                        new Edit(LEDGER_LEASES, "long used = restIsUsed ? rest : 0;", "long used = 0;")),
+                new Mutant(
+                                "expiry is final",
+                                new Edit(
+                                        LEDGER_LEASES,
+                                        "if (lease == null || lease.ended) {",
+                                        "if (lease != null) { lease.ended = false; } else {"))
                         .under(Fault.FREEZE, Fault.CUT_NODE, Fault.CUT_LEDGER),
                 new Mutant(
                         "at most one step of ledger time is uncommitted",
@@ -84,16 +89,13 @@ final class LeaseMutants {
                         new Edit("books/state/ShardState", "step.fromMillis() == timeline.ledgerMillis()", "true")),
                 new Mutant(
                         "wins and losses have separate bitmaps",
-                        new Edit(
-                                OUTCOMES,
-                                "!won.contains(notice.bid()) && lost.add(notice.bid())",
-                                "won.add(notice.bid())")),
+                        new Edit(OUTCOMES, "!won.contains(notice) && lost.add(notice)", "won.add(notice)")),
                 new Mutant(
                         "a notice counts in the period of its stamp",
                         new Edit(
                                 "books/state/Periods",
-                                "Timeline.periodOf(bid.stampMillis())",
-                                "Timeline.periodOf(timeline.ledgerMillis())")),
+                                "long period = Timeline.periodOf(stampMillis)",
+                                "long period = Timeline.periodOf(timeline.ledgerMillis())")),
                 new Mutant(
                         "a win after a loss resolves nothing", new Edit(CHARGES, LATE_CHARGE, resolveIf("afterLoss"))),
                 new Mutant(
@@ -107,8 +109,8 @@ final class LeaseMutants {
                                         "get(GRANTED) - get(RETURNED) - availableNanoUsd() - get(USED)"),
                                 new Edit(BIDDER_LEASE, "used < 0 ||", ""),
                                 new Edit(BIDDER_LEASE, "if (used > 0) {", "if (used != 0) {"),
-                                new Edit(LEASE, "used < 0 ||", ""),
-                                new Edit(LEASE, "if (used > 0 ||", "if (used != 0 ||"))
+                                new Edit(LEDGER_LEASES, "used < 0 ||", ""),
+                                new Edit(LEDGER_LEASES, "if (used > 0 ||", "if (used != 0 ||"))
                         .under(Fault.SNAPSHOT),
                 new Mutant(
                         "a cut below committed money recalls it",
@@ -124,15 +126,12 @@ final class LeaseMutants {
                                 "the ledger compares grants by their difference",
                                 new Edit(
                                         "books/state/Leases",
-                                        "allotment.grantedNanoUsd() - account.grantedNanoUsd <= 0",
-                                        "allotment.grantedNanoUsd() <= account.grantedNanoUsd"))
+                                        "allotment.grantedNanoUsd() - granted <= 0",
+                                        "allotment.grantedNanoUsd() <= granted"))
                         .in(Scenario.HUGE_TOTALS),
                 new Mutant(
                                 "a snapshot may hold a total that has wrapped",
-                                new Edit(
-                                        "books/state/Day",
-                                        "lapsedNanoUsd = in.number()",
-                                        "lapsedNanoUsd = in.amount()"))
+                                new Edit("books/state/Day", "Sums.LAPSED, in.number()", "Sums.LAPSED, in.amount()"))
                         .in(Scenario.HUGE_TOTALS),
                 new Mutant(
                         "a bidder books to the new day from its first moment",
@@ -142,13 +141,13 @@ final class LeaseMutants {
                                 "wallMillis >= nextDayMillis + 300")),
                 new Mutant(
                                 "a win counts only in books that knew its campaign",
-                                new Edit("books/state/Epochs", "return bid.epoch() == tag;", "return true;"))
+                                new Edit("books/state/Epochs", "return notice.epoch() == tag;", "return true;"))
                         .in(Scenario.RESTORES),
                 new Mutant(
                                 "a restore forgets the campaigns that its backup lacks",
                                 new Edit(
                                         "books/state/Epochs",
-                                        "return bid.campaign() < next.campaigns();",
+                                        "return notice.campaign() < next.campaigns();",
                                         "return true;"))
                         .in(Scenario.RESTORES),
                 new Mutant(

@@ -18,13 +18,14 @@ final class NoticeMutants {
                 new Mutant(
                                 "the new day's lapses leave the old day what is claimed",
                                 new Edit(
-                                        "books/state/LedgerAccount",
-                                        "share as it is. rebalance(false, day, 0);",
-                                        "\nrebalance(true, day, 0);"))
+                                        "books/state/Accounts",
+                                        "share as it is. rebalance(account, false, 0);",
+                                        "\nrebalance(account, true, 0);"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a day that has ended keeps what is claimed",
-                                new Edit("books/state/CampaignBook", "claimants.claimedNanoUsd(account)", "0"))
+                                new Edit(
+                                        "books/state/CampaignBook", "claimants.claimedNanoUsd(table.id(account))", "0"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a win is told to be on disk only if it is",
@@ -42,20 +43,17 @@ final class NoticeMutants {
                         .under(Fault.CUT_LEDGER, Fault.CRASH),
                 new Mutant(
                                 "a claim keeps money from lapsing",
-                                new Edit(PERIODS, "claimants.claimedNanoUsd(account)", "0"))
+                                new Edit(PERIODS, "claimants.claimedNanoUsd(accounts.id(account))", "0"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a claim keeps no money but its own wins'",
-                                new Edit(
-                                        PERIODS,
-                                        "claimants.claimedNanoUsd(account)",
-                                        "claimants.any() ? Long.MAX_VALUE : 0"))
+                                new Edit(PERIODS, "claimants.claimedNanoUsd(accounts.id(account))", "Long.MAX_VALUE"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.STARVE),
                 new Mutant(
                                 "claimed money goes only to the wins that claimed it",
                                 new Edit(
                                         "books/state/Claimants",
-                                        "notice.custody().takenStampMillis() < closing.getValue()",
+                                        "notice.takenStampMillis() < closing.getValue()",
                                         "true"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.SPOOL_DISK),
                 new Mutant(
@@ -64,7 +62,7 @@ final class NoticeMutants {
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
-                                new Edit(OUTCOMES, "return won.contains(bid) &&", "return"))
+                                new Edit(OUTCOMES, "return won.contains(notice) &&", "return"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",
@@ -106,8 +104,8 @@ final class NoticeMutants {
                         "the leader leaves out only wins that are on record",
                         new Edit(
                                 OUTCOMES,
-                                "&& won.contains(bid) && correctable.get(bid) == null",
-                                "&& correctable.get(bid) == null")),
+                                "&& won.contains(notice) && correctable.get(notice) == null",
+                                "&& correctable.get(notice) == null")),
                 new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(
@@ -117,18 +115,19 @@ final class NoticeMutants {
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.DRAIN),
                 new Mutant(
                                 "a spooled win goes on record past the horizon",
-                                new Edit(OUTCOMES, "custody.forwarded() &&", "false &&"))
+                                new Edit(OUTCOMES, "notice.isForwarded() &&", "false &&"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                                 "past the horizon the win log tells repeats",
                                 new Edit(OUTCOMES, "before = finding.recorded();", ""))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
-                        "a readable price corrects an unpriced win", new Edit(CORRECTABLE, "unpriced.add(bid);", "")),
+                        "a readable price corrects an unpriced win",
+                        new Edit(CORRECTABLE, "unpriced.add(notice);", "")),
                 new Mutant(
                         "a multiplier corrects a win that had none",
                         new Edit("books/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
-                new Mutant("a price corrects a win only once", new Edit(CORRECTABLE, "unpriced.remove(bid);", "")),
+                new Mutant("a price corrects a win only once", new Edit(CORRECTABLE, "unpriced.remove(notice);", "")),
                 new Mutant(
                         "free money pays for a late win",
                         new Edit("books/state/Charges", "price <= book.uncommittedNanoUsd(day) ? price : 0", "0")),

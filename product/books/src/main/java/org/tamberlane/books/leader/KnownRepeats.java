@@ -35,7 +35,7 @@ final class KnownRepeats {
                 : batch.isForwarded() ? batch.notices().size() : SAMPLES;
         NoticeCursor win = batch.notices().cursor();
         for (int place = 0; (place < tried || !places.isEmpty()) && win.next(); place++) {
-            places.set(place, state.isMereRepeat(win.notice()));
+            places.set(place, state.isMereRepeat(win));
         }
         return places.isEmpty() ? NONE : new KnownRepeats(places);
     }

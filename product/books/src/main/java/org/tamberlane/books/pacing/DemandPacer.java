@@ -73,10 +73,10 @@ public final class DemandPacer implements Pacer {
         for (Report report : renewal.reports()) {
             CampaignBook book = state.campaign(report.campaign());
             LedgerAccount account = lease.account(report.campaign(), report.generation());
-            if (book != null && report.usedNanoUsd() != (account == null ? 0 : account.usedNanoUsd)) {
+            if (book != null && report.usedNanoUsd() != (account == null ? 0 : account.usedNanoUsd())) {
                 throttles.hearDelay(book.number(), report.delaySeconds());
             }
-            long unmet = report.wantedNanoUsd() - (account == null ? 0 : account.grantedNanoUsd);
+            long unmet = report.wantedNanoUsd() - (account == null ? 0 : account.grantedNanoUsd());
             if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
                 continue;
             }
@@ -222,14 +222,14 @@ public final class DemandPacer implements Pacer {
             if (more > 0) {
                 sharesByLease
                         .computeIfAbsent(account.lease().id(), id -> new Int2ObjectLinkedOpenHashMap<>())
-                        .put(book.number(), allotment(book, account.grantedNanoUsd + more, roomNanoUsd));
+                        .put(book.number(), allotment(book, account.grantedNanoUsd() + more, roomNanoUsd));
             }
         }
     }
 
     /** Capped at the budget, and so that the sum over a campaign's accounts can't overflow. */
     private static long unmetNanoUsd(LedgerAccount account, boolean urgent) {
-        if (!account.isCurrent() || account.urgent != urgent) {
+        if (!account.isCurrent() || account.isUrgent() != urgent) {
             return 0;
         }
         long most = Math.min(

@@ -1,8 +1,8 @@
 package org.tamberlane.books.released;
 
 import org.tamberlane.books.RecordedWin;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
 
 /** How a win was corrected before {@link Format#KEPT_FOR_CORRECTIONS}, when no money waited for a higher price. */
 public final class UnkeptCorrections {
@@ -14,7 +14,7 @@ public final class UnkeptCorrections {
      * @param claimed whether the win was written off, and its bid's account has kept its money for this notice
      */
     public static RecordedWin correct(
-            RecordedWin before, Notice notice, int format, long freeNanoUsd, boolean claimed) {
+            RecordedWin before, NoticeFields notice, int format, long freeNanoUsd, boolean claimed) {
         boolean reprices = format >= Format.PRICE_AFTER_ZERO
                 ? before.isRepricedBy(notice)
                 : notice.kind().corrects(before.basis());

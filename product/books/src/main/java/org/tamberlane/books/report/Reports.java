@@ -90,7 +90,7 @@ public final class Reports {
                         lease.region(),
                         lease.hasEnded(),
                         now - lease.renewedMillis(),
-                        lease.accounts().size(),
+                        lease.accountCount(),
                         lease.heldNanoUsd()))
                 .toList();
     }

@@ -26,7 +26,7 @@ public abstract class Page {
     }
 
     /** Differs after any change. It is no part of the state, so replicas need not agree on it. */
-    public final int changeCount() {
+    public int changeCount() {
         return changes;
     }
 

@@ -33,7 +33,7 @@ abstract class BidNumbers extends Page {
         return compressed != null && compressed.contains(number);
     }
 
-    /** Reads the word that has a number, without a branch on its value. See {@link Prefetch}. */
+    /** Reads the word that has a number, without a branch on its value. See {@link Lookahead}. */
     final long touch(int number) {
         int place = (number >>> WORD_SHIFT) - firstWord;
         return place >= 0 && place < words.length ? words[place] : 0;

@@ -3,16 +3,16 @@ package org.tamberlane.books.state;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -20,36 +20,25 @@ import org.tamberlane.escrow.wire.WireWriter;
 final class BidSet {
     static final long MINUTE_MILLIS = 60_000;
 
-    private final Long2ObjectSortedMap<ObjectLinkedOpenHashSet<Source>> byMinute = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectSortedMap<Minute> byMinute = new Long2ObjectAVLTreeMap<>();
 
-    /** Stands for the source that is looked for, so that a look-up allocates nothing. */
-    private final Source wanted = new Source();
+    /** The last ones that were looked for, by the low bits of their numbers. */
+    private final @Nullable Minute[] recent = new Minute[8];
 
     private long firstPlainMinute;
 
-    /** A bidder thread and the upper half of its bid numbers, which make it equal to another, and their lower halves. */
-    private static final class Source extends BidNumbers {
-        long minute;
-        long lease;
-        int thread;
-        int block;
+    /** A bidder thread, the upper half of some of its bid numbers, and their lower halves. */
+    private static final class Part extends BidNumbers {
+        final long minute;
+        final long lease;
+        final int thread;
+        final int block;
 
-        Source of(long newMinute, long newLease, int newThread, int newBlock) {
-            minute = newMinute;
-            lease = newLease;
-            thread = newThread;
-            block = newBlock;
-            return this;
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Source that && lease == that.lease && thread == that.thread && block == that.block;
-        }
-
-        @Override
-        public int hashCode() {
-            return (int) HashCommon.mix(HashCommon.mix(lease) + ((long) block << Integer.SIZE) + thread);
+        Part(long minute, long lease, int thread, int block) {
+            this.minute = minute;
+            this.lease = lease;
+            this.thread = thread;
+            this.block = block;
         }
 
         @Override
@@ -61,31 +50,83 @@ final class BidSet {
         }
     }
 
-    boolean contains(Bid bid) {
-        Source source = find(sourceOf(bid));
-        return source != null && source.contains((int) bid.number());
+    /** A hash table that is so empty that a part is nearly always in its first slot, where {@link #load} looks. */
+    private static final class Minute {
+        private static final int SLOTS_PER_PART = 4;
+
+        final long number;
+        final List<Part> parts = new ArrayList<>();
+
+        @Nullable
+        Part[] slots = new Part[SLOTS_PER_PART];
+
+        Minute(long number) {
+            this.number = number;
+        }
+
+        /** The part's slot, or the empty one that would be. */
+        int slotOf(long lease, int thread, int block) {
+            for (int slot = hash(lease, thread, block); ; slot++) {
+                Part part = slots[slot & (slots.length - 1)];
+                if (part == null || (part.lease == lease && part.thread == thread && part.block == block)) {
+                    return slot & (slots.length - 1);
+                }
+            }
+        }
+
+        Part add(Part part) {
+            parts.add(part);
+            if (SLOTS_PER_PART * parts.size() > slots.length) {
+                slots = new Part[2 * slots.length];
+                parts.forEach(this::place);
+            }
+            place(part);
+            return part;
+        }
+
+        private void place(Part part) {
+            slots[slotOf(part.lease, part.thread, part.block)] = part;
+        }
+    }
+
+    static int hash(NoticeFields bid) {
+        return hash(bid.lease(), bid.thread(), blockOf(bid));
+    }
+
+    boolean contains(NoticeFields bid) {
+        Part part = find(bid);
+        return part != null && part.contains((int) bid.number());
     }
 
     /** Returns false if the bid was in the set already. */
-    boolean add(Bid bid) {
-        return open(sourceOf(bid)).add((int) bid.number());
+    boolean add(NoticeFields bid) {
+        Part part = find(bid);
+        if (part == null) {
+            part = open(bid.stampMillis() / MINUTE_MILLIS, bid.lease(), bid.thread(), blockOf(bid));
+        }
+        return part.add((int) bid.number());
     }
 
     /** Returns false if the bid was not in the set. */
-    boolean remove(Bid bid) {
-        return contains(bid) && open(sourceOf(bid)).remove((int) bid.number());
+    boolean remove(NoticeFields bid) {
+        Part part = find(bid);
+        return part != null && part.remove((int) bid.number());
     }
 
-    /** Reads what these notices' bids will be looked up in. See {@link Prefetch}. */
-    long touch(List<Notice> notices) {
-        @Nullable Source[] sources = new Source[notices.size()];
-        for (int i = 0; i < sources.length; i++) {
-            sources[i] = find(sourceOf(notices.get(i).bid()));
+    /** Reads what some bids will be looked up in. See {@link Lookahead}. */
+    long load(long[] minutes, int[] hashes, int[] numbers, int count) {
+        @Nullable Part[] parts = new Part[count];
+        for (int i = 0; i < count; i++) {
+            Minute minute = minute(minutes[i]);
+            parts[i] = minute == null ? null : minute.slots[hashes[i] & (minute.slots.length - 1)];
         }
         long read = 0;
-        for (int i = 0; i < sources.length; i++) {
-            Source source = sources[i];
-            read += source == null ? 0 : source.touch((int) notices.get(i).bid().number());
+        for (Part part : parts) {
+            read += part == null ? 0 : part.block + part.changeCount();
+        }
+        for (int i = 0; i < count; i++) {
+            Part part = parts[i];
+            read += part == null ? 0 : part.touch(numbers[i]);
         }
         return read;
     }
@@ -94,6 +135,7 @@ final class BidSet {
     void dropBefore(long stampMillis) {
         while (!byMinute.isEmpty() && byMinute.firstLongKey() < stampMillis / MINUTE_MILLIS) {
             byMinute.remove(byMinute.firstLongKey());
+            Arrays.fill(recent, null);
         }
     }
 
@@ -101,7 +143,7 @@ final class BidSet {
     void compressBefore(long stampMillis) {
         long minute = stampMillis / MINUTE_MILLIS;
         if (minute > firstPlainMinute) {
-            byMinute.subMap(firstPlainMinute, minute).values().forEach(sources -> sources.forEach(Source::compress));
+            byMinute.subMap(firstPlainMinute, minute).values().forEach(each -> each.parts.forEach(Part::compress));
             firstPlainMinute = minute;
         }
     }
@@ -109,39 +151,44 @@ final class BidSet {
     /** Adds this set's pages to a list, and returns their count. */
     int addPagesTo(List<Page> pages) {
         int before = pages.size();
-        byMinute.values().forEach(pages::addAll);
+        byMinute.values().forEach(minute -> pages.addAll(minute.parts));
         return pages.size() - before;
     }
 
     void read(SnapshotReader snapshot, int pages, boolean keep) throws IOException {
         for (int left = pages; left > 0; left--) {
             WireReader in = snapshot.next();
-            open(wanted.of(in.amount(), in.amount(), in.index(), in.index()))
-                    .compress()
-                    .deserialize(ByteBuffer.wrap(in.bytes()));
+            open(in.amount(), in.amount(), in.index(), in.index()).compress().deserialize(ByteBuffer.wrap(in.bytes()));
             if (!keep) {
                 byMinute.clear();
             }
         }
     }
 
-    private Source sourceOf(Bid bid) {
-        return wanted.of(
-                bid.stampMillis() / MINUTE_MILLIS, bid.lease(), bid.thread(), (int) (bid.number() >>> Integer.SIZE));
+    private static int hash(long lease, int thread, int block) {
+        return (int) HashCommon.mix(HashCommon.mix(lease) + ((long) block << Integer.SIZE) + thread);
     }
 
-    private @Nullable Source find(Source like) {
-        ObjectLinkedOpenHashSet<Source> sources = byMinute.get(like.minute);
-        return sources == null ? null : sources.get(like);
+    private static int blockOf(NoticeFields bid) {
+        return (int) (bid.number() >>> Integer.SIZE);
     }
 
-    private Source open(Source like) {
-        Source source = find(like);
-        if (source == null) {
-            source = new Source().of(like.minute, like.lease, like.thread, like.block);
-            byMinute.computeIfAbsent(like.minute, _ -> new ObjectLinkedOpenHashSet<>())
-                    .add(source);
+    private @Nullable Minute minute(long number) {
+        int place = (int) number & (recent.length - 1);
+        Minute minute = recent[place];
+        if (minute == null || minute.number != number) {
+            minute = byMinute.get(number);
+            recent[place] = minute;
         }
-        return source;
+        return minute;
+    }
+
+    private @Nullable Part find(NoticeFields bid) {
+        Minute minute = minute(bid.stampMillis() / MINUTE_MILLIS);
+        return minute == null ? null : minute.slots[minute.slotOf(bid.lease(), bid.thread(), blockOf(bid))];
+    }
+
+    private Part open(long minute, long lease, int thread, int block) {
+        return byMinute.computeIfAbsent(minute, _ -> new Minute(minute)).add(new Part(minute, lease, thread, block));
     }
 }

@@ -1,33 +1,60 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** A broker's lease on this shard. It is kept after it ends, until its accounts have settled. */
 public final class BrokerLease {
-    final Lease<LedgerAccount> lease;
+    private final Accounts accounts;
+    private final long id;
+    private final long key;
     private final String holder;
     private final String region;
+    final int place;
 
     /** Kept by its accounts. */
     final WideSum heldNanoUsd = new WideSum();
 
-    private @Nullable LedgerAccount[] newestByCampaign = {};
+    /** Of its last renewal. */
+    long sequence;
 
-    BrokerLease(Lease<LedgerAccount> lease, String holder, String region) {
-        this.lease = lease;
+    long renewedMillis;
+
+    /** The newest stamp that the holder may have bid under. */
+    long newestStampMillis;
+
+    boolean ended;
+
+    private int[] newestByCampaign = {};
+    private int accountCount;
+
+    /** The accounts whose grants the holder has not acknowledged, and the first reply that had each grant. */
+    private final IntArrayList granted = new IntArrayList();
+
+    private final LongArrayList firstSentIn = new LongArrayList();
+
+    BrokerLease(Accounts accounts, long id, long key, String holder, String region, long nowMillis) {
+        this.accounts = accounts;
+        this.id = id;
+        this.key = key;
         this.holder = holder;
         this.region = region;
+        this.renewedMillis = nowMillis;
+        this.place = accounts.enrol(this);
     }
 
     public long id() {
-        return lease.id();
+        return id;
     }
 
     public String holder() {
@@ -44,51 +71,130 @@ public final class BrokerLease {
     }
 
     public boolean isHeldBySenderOf(Renewal renewal) {
-        return renewal.hasKey(lease.key());
+        return renewal.hasKey(key);
     }
 
     public boolean hasEnded() {
-        return lease.hasEnded();
+        return ended;
     }
 
     /** The ledger time of its last renewal. */
     public long renewedMillis() {
-        return lease.renewedMillis();
+        return renewedMillis;
     }
 
     public @Nullable LedgerAccount account(int campaign, int generation) {
-        LedgerAccount newest = newestAccount(campaign);
-        return newest != null && newest.generation == generation ? newest : lease.account(campaign, generation);
+        int account = find(campaign, generation);
+        return account == Arena.NONE ? null : new LedgerAccount(accounts, account);
     }
 
-    /** The campaign's account that was opened last, unless that has settled. Finding it waits for memory only once. */
-    @Nullable
-    LedgerAccount newestAccount(int campaign) {
-        return campaign >= 0 && campaign < newestByCampaign.length ? newestByCampaign[campaign] : null;
+    public List<LedgerAccount> accounts() {
+        return rows().intStream()
+                .mapToObj(account -> new LedgerAccount(accounts, account))
+                .toList();
     }
 
-    public Collection<LedgerAccount> accounts() {
-        return lease.accounts();
+    public int accountCount() {
+        return accountCount;
     }
 
-    void opened(LedgerAccount account) {
-        newestByCampaign = ObjectArrays.grow(newestByCampaign, account.campaign + 1);
-        newestByCampaign[account.campaign] = account;
-    }
-
-    void remove(LedgerAccount account) {
-        if (account.equals(newestAccount(account.campaign))) {
-            newestByCampaign[account.campaign] = null;
+    int find(int campaign, int generation) {
+        int account = newest(campaign);
+        while (account != Arena.NONE && accounts.rows.getInt(account, Accounts.GENERATION) != generation) {
+            account = accounts.rows.getInt(account, Accounts.OLDER);
         }
-        lease.remove(account);
+        return account;
+    }
+
+    /** The campaign's unsettled account that was opened last. */
+    int newest(int campaign) {
+        return campaign >= 0 && campaign < newestByCampaign.length ? newestByCampaign[campaign] : Arena.NONE;
+    }
+
+    /** A copy. */
+    IntList rows() {
+        IntList rows = new IntArrayList(accountCount);
+        for (int newest : newestByCampaign) {
+            for (int account = newest; account != Arena.NONE; account = accounts.rows.getInt(account, Accounts.OLDER)) {
+                rows.add(account);
+            }
+        }
+        return rows;
+    }
+
+    void opened(int account) {
+        int campaign = accounts.rows.getInt(account, Accounts.CAMPAIGN);
+        newestByCampaign = IntArrays.grow(newestByCampaign, campaign + 1);
+        accounts.rows.setInt(account, Accounts.OLDER, newestByCampaign[campaign]);
+        newestByCampaign[campaign] = account;
+        accountCount++;
+    }
+
+    /** Its generation or this lease must be over, or a repeated report would reopen it. */
+    void remove(int account) {
+        int campaign = accounts.rows.getInt(account, Accounts.CAMPAIGN);
+        int older = accounts.rows.getInt(account, Accounts.OLDER);
+        int newer = newestByCampaign[campaign];
+        if (newer == account) {
+            newestByCampaign[campaign] = older;
+        } else {
+            while (accounts.rows.getInt(newer, Accounts.OLDER) != account) {
+                newer = accounts.rows.getInt(newer, Accounts.OLDER);
+            }
+            accounts.rows.setInt(newer, Accounts.OLDER, older);
+        }
+        accountCount--;
+    }
+
+    /** Puts an account's grant in every reply until one of those is acknowledged. */
+    void announceGrant(int account) {
+        if (!accounts.has(account, Accounts.GRANT_UNACKNOWLEDGED)) {
+            granted.add(account);
+            firstSentIn.add(0);
+        }
+        accounts.mark(account, Accounts.GRANT_UNACKNOWLEDGED | Accounts.GRANT_UNSENT, true);
+    }
+
+    List<Grant> sendGrants() {
+        List<Grant> grants = new ArrayList<>(granted.size());
+        for (int i = 0; i < granted.size(); i++) {
+            int account = granted.getInt(i);
+            if (accounts.has(account, Accounts.GRANT_UNSENT)) {
+                accounts.mark(account, Accounts.GRANT_UNSENT, false);
+                firstSentIn.set(i, sequence);
+            }
+            grants.add(new Grant(
+                    accounts.rows.getInt(account, Accounts.CAMPAIGN),
+                    accounts.rows.getInt(account, Accounts.GENERATION),
+                    accounts.rows.get(account, Accounts.GRANTED)));
+        }
+        return grants;
+    }
+
+    /** The holder has had the reply with this sequence. Once the lease has ended, it needs no grant. */
+    void acknowledge(long reply) {
+        accounts.load(granted.elements(), 0, granted.size());
+        int kept = 0;
+        for (int i = 0; i < granted.size(); i++) {
+            int account = granted.getInt(i);
+            if (!ended && (firstSentIn.getLong(i) > reply || accounts.has(account, Accounts.GRANT_UNSENT))) {
+                granted.set(kept, account);
+                firstSentIn.set(kept++, firstSentIn.getLong(i));
+            } else {
+                accounts.mark(account, Accounts.GRANT_UNACKNOWLEDGED, false);
+                accounts.freeIfUnused(account);
+            }
+        }
+        granted.size(kept);
+        firstSentIn.size(kept);
     }
 
     void write(WireWriter out) {
-        out.number(id()).number(lease.renewedMillis()).number(lease.sequence()).number(lease.newestStampMillis());
-        out.flag(hasEnded()).text(holder).text(region).number(lease.key());
+        out.number(id).number(renewedMillis).number(sequence).number(newestStampMillis);
+        out.flag(ended).text(holder).text(region).number(key);
     }
 
-    static BrokerLease read(WireReader in) {
+    static BrokerLease read(WireReader in, Accounts accounts) {
         long id = in.amount();
         long renewedMillis = in.amount();
         long sequence = in.amount();
@@ -96,7 +202,11 @@ public final class BrokerLease {
         boolean ended = in.flag();
         String holder = in.text();
         String region = in.text();
-        long key = in.more() ? in.number() : Renewal.NO_KEY;
-        return new BrokerLease(new Lease<>(id, key, renewedMillis, sequence, newestStampMillis, ended), holder, region);
+        var lease =
+                new BrokerLease(accounts, id, in.more() ? in.number() : Renewal.NO_KEY, holder, region, renewedMillis);
+        lease.sequence = sequence;
+        lease.newestStampMillis = newestStampMillis;
+        lease.ended = ended;
+        return lease;
     }
 }

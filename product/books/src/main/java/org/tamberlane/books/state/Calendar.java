@@ -74,7 +74,10 @@ final class Calendar {
 
     /** Lets a campaign that is edited or bidding go ahead of the others. */
     void visitIfDue(int number) {
-        if (sharesDays() && number < books.size() && byWall.millis.getLong(number) <= timeline.wallMillis()) {
+        if (sharesDays()
+                && byWall.earliestMillis <= timeline.wallMillis()
+                && number < books.size()
+                && byWall.millis.getLong(number) <= timeline.wallMillis()) {
             visit(books.get(number));
         }
     }
@@ -105,7 +108,8 @@ final class Calendar {
         byWall.set(book.number(), Math.min(endMillis, book.terms.nextFlightChangeAfter(book.listedWallMillis)));
         long stampMillis = Long.MAX_VALUE;
         for (Day day : book.days.all()) {
-            stampMillis = day.earlier == null ? stampMillis : Math.min(stampMillis, day.earlier.sharedUntilStampMillis);
+            Day earlier = day.earlier();
+            stampMillis = earlier == null ? stampMillis : Math.min(stampMillis, earlier.sharedUntilStampMillis);
         }
         byStamp.set(book.number(), stampMillis);
     }
@@ -176,7 +180,7 @@ final class Calendar {
             recall = tomorrow.epochDay() != next.epochDay();
         } else if (sharesDays() && !book.listing.open()) {
             // Its generation has never been open, so it has no money. Only accounts that wait would need a new one.
-            recall = book.accounts.stream().anyMatch(account -> account.generation == book.listing.generation());
+            recall = book.accounts().stream().anyMatch(account -> account.generation() == book.listing.generation());
         } else {
             recall = !sharesDays() || !book.share(next);
         }
@@ -185,6 +189,6 @@ final class Calendar {
     }
 
     private static Day dayAt(CampaignBook book, long wallMillis) {
-        return Day.at(wallMillis, book.zone(), book.terms.dailyNanoUsd());
+        return Day.at(book.sums, wallMillis, book.zone(), book.terms.dailyNanoUsd());
     }
 }

@@ -1,10 +1,12 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigInteger;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.CampaignRecords;
@@ -21,7 +23,7 @@ import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** One campaign's settings, days and accounts. Each move of its money is checked against the budgets. */
+/** One campaign's settings, days and accounts. */
 public final class CampaignBook extends Page {
     /** The largest budget. Lifetime charges above three of these are carried out of the sum that budgets are held to. */
     private static final long CARRY_NANO_USD = 1_000_000_000_000_000_000L;
@@ -31,7 +33,16 @@ public final class CampaignBook extends Page {
     private final Zones zones;
 
     final Days days;
-    final List<LedgerAccount> accounts = new ArrayList<>(0);
+    private final Accounts table;
+    final Sums sums;
+    final String id;
+
+    /** Of its {@link Sums}. */
+    final int row;
+
+    /** The rows of its unsettled accounts. */
+    final IntArrayList accounts = new IntArrayList();
+
     final CampaignRecords records = new CampaignRecords();
     CampaignTerms terms;
     Definition definition;
@@ -41,12 +52,6 @@ public final class CampaignBook extends Page {
     /** The wall time that its listing was last brought up to. */
     long listedWallMillis;
 
-    // Kept by the accounts, so that the pacer need not visit them.
-    long leasedNanoUsd;
-    int wantingAccounts;
-
-    private long lifetimeChargedNanoUsd;
-    private long lifetimeHeldNanoUsd;
     private long lifetimeCarries;
 
     /** Of the days that have moved to the history since write-offs began to count. */
@@ -55,6 +60,7 @@ public final class CampaignBook extends Page {
     CampaignBook(
             Timeline timeline,
             Zones zones,
+            Accounts table,
             CampaignTerms terms,
             Definition definition,
             Listing listing,
@@ -64,7 +70,11 @@ public final class CampaignBook extends Page {
         this.definition = definition;
         this.listing = listing;
         this.timeline = timeline;
-        this.days = new Days(days);
+        this.id = terms.id();
+        this.table = table;
+        this.sums = table.sums;
+        this.row = sums.add(listing.campaign());
+        this.days = new Days(sums, days);
     }
 
     public int number() {
@@ -108,41 +118,51 @@ public final class CampaignBook extends Page {
 
     /** The unsettled accounts of all generations and leases. */
     public List<LedgerAccount> accounts() {
-        return Collections.unmodifiableList(accounts);
+        List<LedgerAccount> all = new ArrayList<>(accounts.size());
+        for (int i = 0; i < accounts.size(); i++) {
+            all.add(new LedgerAccount(table, accounts.getInt(i)));
+        }
+        return all;
+    }
+
+    @Override
+    public int changeCount() {
+        return super.changeCount() + sums.rows.getInt(row, Sums.CHANGES);
     }
 
     /** Leased to live holders in the current generation, and not known to have been bid. */
     public long leasedNanoUsd() {
-        return leasedNanoUsd;
+        return sums.rows.get(row, Sums.LEASED);
     }
 
     /** About how much was bid under stamps since a ledger time, and has had no notice. */
     public long unresolvedSinceNanoUsd(long stampMillis) {
         long sum = 0;
+        table.load(accounts.elements(), 0, accounts.size());
         for (int i = 0; i < accounts.size(); i++) {
-            sum += accounts.get(i).unresolvedSinceNanoUsd(stampMillis);
+            sum += table.unresolvedSinceNanoUsd(accounts.getInt(i), stampMillis);
         }
         return sum;
     }
 
     /** Whether a current account wants more than it was granted. */
     public boolean isWanted() {
-        return wantingAccounts > 0;
+        return sums.rows.get(row, Sums.WANTING_ACCOUNTS) > 0;
     }
 
     public BigInteger exactLifetimeChargedNanoUsd() {
         return BigInteger.valueOf(lifetimeCarries)
                 .multiply(BigInteger.valueOf(CARRY_NANO_USD))
-                .add(BigInteger.valueOf(lifetimeChargedNanoUsd));
+                .add(BigInteger.valueOf(lifetimeChargedNanoUsd()));
     }
 
     /** Exact up to twice the largest total budget, and no less than that afterwards. */
     public long lifetimeChargedNanoUsd() {
-        return lifetimeChargedNanoUsd;
+        return sums.rows.get(row, Sums.LIFETIME_CHARGED);
     }
 
     public long lifetimeCommittedNanoUsd() {
-        return lifetimeChargedNanoUsd + lifetimeHeldNanoUsd;
+        return sums.lifetimeCommittedNanoUsd(row);
     }
 
     public long refusedNotices() {
@@ -151,21 +171,28 @@ public final class CampaignBook extends Page {
 
     /** What was written off because a win came after its window or after a final loss, where that counts against budgets. */
     public long lateWriteOffsNanoUsd(Day day) {
-        return timeline.format() >= Format.LATE_WRITE_OFFS ? day.lateWriteOffsNanoUsd : 0;
+        return sums.lateWriteOffsNanoUsd(day.row());
     }
 
     public long lifetimeLateWriteOffsNanoUsd() {
-        long sum = finalLateWriteOffsNanoUsd;
+        return sums.rows.get(row, Sums.LIFETIME_LATE_WRITE_OFFS);
+    }
+
+    /** Must follow each change of its terms, its listing, its write-offs or the format. */
+    void copyToSums() {
+        long writeOffs = finalLateWriteOffsNanoUsd;
         for (Day day : days.all()) {
-            sum = plusLateWriteOffs(sum, day);
+            writeOffs = plusLateWriteOffs(writeOffs, day);
         }
-        return sum;
+        sums.rows.set(row, Sums.LIFETIME_LATE_WRITE_OFFS, writeOffs);
+        sums.rows.set(row, Sums.TOTAL_BUDGET, terms.totalNanoUsd());
+        sums.rows.setInt(row, Sums.OPEN, listing.open() ? 1 : 0);
     }
 
     /** Whether late write-offs leave a budget too little for a bid, even if all held money returns. */
     public boolean isSpentByWriteOffs() {
-        long ofDay = today().budgetNanoUsd - today().chargedNanoUsd - lateWriteOffsNanoUsd(today());
-        long ofTotal = terms.totalNanoUsd() - lifetimeChargedNanoUsd - lifetimeLateWriteOffsNanoUsd();
+        long ofDay = today().budgetNanoUsd() - today().chargedNanoUsd() - lateWriteOffsNanoUsd(today());
+        long ofTotal = terms.totalNanoUsd() - lifetimeChargedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
         return lifetimeLateWriteOffsNanoUsd() > 0 && Math.min(ofDay, ofTotal) < terms.bidNanoUsd();
     }
 
@@ -173,21 +200,13 @@ public final class CampaignBook extends Page {
         return Math.min(nanoUsd + lateWriteOffsNanoUsd(day), Day.MOST_WRITE_OFFS_NANO_USD);
     }
 
-    /** What a day's budget and the total budget both leave for grants. Late write-offs count, as the exchange bills them. */
+    /** See {@link Sums#freeNanoUsd}. */
     public long freeNanoUsd(Day day) {
-        long ofDay = day.budgetNanoUsd - day.committedNanoUsd() - lateWriteOffsNanoUsd(day);
-        long ofTotal = terms.totalNanoUsd() == CampaignTerms.UNLIMITED
-                ? ofDay
-                : terms.totalNanoUsd() - lifetimeCommittedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
-        return Math.max(0, Math.min(ofDay, ofTotal));
+        return sums.freeNanoUsd(row, day.row());
     }
 
-    /** What both budgets leave beside charged and held money. A late win may be charged from it. */
     long uncommittedNanoUsd(Day day) {
-        return Math.max(
-                0,
-                Math.min(
-                        day.budgetNanoUsd - day.committedNanoUsd(), terms.totalNanoUsd() - lifetimeCommittedNanoUsd()));
+        return sums.uncommittedNanoUsd(row, day.row());
     }
 
     @Nullable
@@ -195,52 +214,51 @@ public final class CampaignBook extends Page {
         return days.get(epochDay);
     }
 
-    /** The day that an account's totals are counted on, for the pacer. Tomorrow's accounts count on today. */
-    public Day countedOn(Day ofAccount) {
-        return ofAccount.earlier != null && ofAccount.equals(days.tomorrow()) ? today() : ofAccount;
+    /** One that is known to be among its recent days. */
+    Day openDay(int epochDay) {
+        return Objects.requireNonNull(days.get(epochDay));
     }
 
-    /** What may be granted: money that can be bid on either of two days needs room in both. */
-    long grantableNanoUsd() {
-        Day earlier = days.leased().earlier;
-        long free = freeNanoUsd(days.leased());
-        return earlier != null && takesBids(earlier) ? Math.min(free, freeNanoUsd(earlier)) : free;
+    /** The day that an account's totals are counted on, for the pacer. Tomorrow's accounts count on today. */
+    public Day countedOn(Day ofAccount) {
+        return ofAccount.earlier() != null && ofAccount.equals(days.tomorrow()) ? today() : ofAccount;
+    }
+
+    /** What the day before leaves for a grant to an account of this day. Money that can be bid on either needs room in both. */
+    long freeEarlierNanoUsd(Day day) {
+        Day earlier = day.earlier();
+        return earlier != null && takesBids(earlier) ? freeNanoUsd(earlier) : Long.MAX_VALUE;
     }
 
     /**
      * Changes what an account of this day holds, and the day before's share of it.
      *
-     * @param settlesEarlier what it releases was reserved by a bid of the day before
-     * @param chargedOn the day of the bid whose reserved money pays the charge
+     * @param settlesEarlier what it releases was reserved by a bid of the day before, which pays the charge
      */
-    void rehold(Day day, long heldNanoUsd, boolean settlesEarlier, Day chargedOn, long chargedNanoUsd) {
-        Day earlier = day.earlier;
-        if (earlier == null) {
-            move(day, chargedNanoUsd, heldNanoUsd);
-            return;
-        }
+    void moveShared(Day day, long chargedNanoUsd, long heldNanoUsd, boolean settlesEarlier) {
+        Day earlier = Objects.requireNonNull(day.earlier());
         long sharedChange = settlesEarlier || takesBids(earlier) ? heldNanoUsd : 0;
-        long chargedEarlier = earlier.equals(chargedOn) ? chargedNanoUsd : 0;
-        check(earlier, chargedEarlier, Math.max(sharedChange, -earlier.sharedNanoUsd));
+        long chargedEarlier = settlesEarlier ? chargedNanoUsd : 0;
+        sums.check(row, earlier.row(), chargedEarlier, Math.max(sharedChange, -earlier.sharedNanoUsd));
         move(day, chargedNanoUsd - chargedEarlier, heldNanoUsd);
-        earlier.setShared(Math.clamp(earlier.sharedNanoUsd + sharedChange, 0, day.heldNanoUsd));
-        earlier.chargedNanoUsd += chargedEarlier;
-        lifetimeChargedNanoUsd += chargedEarlier;
+        earlier.setShared(Math.clamp(earlier.sharedNanoUsd + sharedChange, 0, day.heldNanoUsd()));
+        sums.rows.add(earlier.row(), Sums.CHARGED, chargedEarlier);
+        sums.rows.add(row, Sums.LIFETIME_CHARGED, chargedEarlier);
     }
 
     /** Opens the next day and moves the current accounts to it, leaving their money held today too, if it can. */
     boolean share(Day next) {
-        List<LedgerAccount> current = accounts.stream()
-                .filter(account -> account.generation == listing.generation())
-                .toList();
-        long held = current.stream().mapToLong(LedgerAccount::heldNanoUsd).sum();
+        int[] current = accounts.intStream()
+                .filter(account -> table.rows.getInt(account, Accounts.GENERATION) == listing.generation())
+                .toArray();
+        long held = IntStream.of(current).mapToLong(this::heldNanoUsd).sum();
         // After a false date, or a move across the date line, today may be sharing with another day still.
         boolean sharing = days.isShared(today()) && timeline.format() >= Format.DAYS_SHARE_ONCE;
-        if (sharing || held > next.budgetNanoUsd || !days.openTomorrow(next)) {
+        if (sharing || held > next.budgetNanoUsd() || !days.openTomorrow(next)) {
             return false;
         }
-        current.forEach(account -> account.moveTo(next));
-        next.heldNanoUsd = held;
+        IntStream.of(current).forEach(account -> table.moveTo(account, next));
+        next.setHeld(held);
         today().sharedNanoUsd = held;
         return true;
     }
@@ -248,15 +266,15 @@ public final class CampaignBook extends Page {
     /** A day lets go of its share once its last bids' period has closed, but for what uncommitted wins claim. */
     void endSharing(Claimants claimants) {
         for (Day day : days.all()) {
-            Day earlier = day.earlier;
+            Day earlier = day.earlier();
             if (earlier != null && Timeline.periodOf(earlier.sharedUntilStampMillis) < timeline.firstOpenPeriod()) {
                 // Not only what a closing has kept: a bid's money may have been reported under a later stamp.
-                long claimed = accounts.stream()
-                        .filter(account -> account.day().equals(day))
-                        .mapToLong(account -> Math.min(account.heldNanoUsd(), claimants.claimedNanoUsd(account)))
+                long claimed = accountsOf(day)
+                        .mapToLong(
+                                account -> Math.min(heldNanoUsd(account), claimants.claimedNanoUsd(table.id(account))))
                         .sum();
                 earlier.setShared(Math.min(earlier.sharedNanoUsd, claimed));
-                day.earlier = earlier.sharedNanoUsd == 0 ? null : earlier;
+                day.setEarlier(earlier.sharedNanoUsd == 0 ? null : earlier);
             }
         }
     }
@@ -265,13 +283,10 @@ public final class CampaignBook extends Page {
     void releaseLostShares() {
         for (Day day : days.all()) {
             long held = day.sharedNanoUsd
-                    + accounts.stream()
-                            .filter(account -> account.day().equals(day))
-                            .mapToLong(LedgerAccount::heldNanoUsd)
-                            .sum();
-            if (held < day.heldNanoUsd) {
+                    + accountsOf(day).mapToLong(this::heldNanoUsd).sum();
+            if (held < day.heldNanoUsd()) {
                 beforeChange();
-                day.heldNanoUsd = held;
+                day.setHeld(held);
             }
         }
     }
@@ -280,46 +295,26 @@ public final class CampaignBook extends Page {
         return timeline.ledgerMillis() <= earlier.sharedUntilStampMillis;
     }
 
-    /** Changes a day's charged and held money. Their sum may rise only within both budgets. */
     void move(Day day, long chargedNanoUsd, long heldNanoUsd) {
-        check(day, chargedNanoUsd, heldNanoUsd);
-        day.chargedNanoUsd += chargedNanoUsd;
-        day.heldNanoUsd += heldNanoUsd;
-        lifetimeChargedNanoUsd += chargedNanoUsd;
-        lifetimeHeldNanoUsd += heldNanoUsd;
-    }
-
-    private void check(Day day, long chargedNanoUsd, long heldNanoUsd) {
-        if ((chargedNanoUsd + heldNanoUsd > 0 && chargedNanoUsd + heldNanoUsd > uncommittedNanoUsd(day))
-                || day.chargedNanoUsd + chargedNanoUsd < 0
-                || day.heldNanoUsd + heldNanoUsd < 0) {
-            throw new IllegalStateException(
-                    "campaign %s on %s: charging %d and holding %d more, with %d held and %d free"
-                            .formatted(
-                                    terms.id(),
-                                    day.date(),
-                                    chargedNanoUsd,
-                                    heldNanoUsd,
-                                    day.heldNanoUsd,
-                                    uncommittedNanoUsd(day)));
-        }
+        sums.move(row, day.row(), chargedNanoUsd, heldNanoUsd);
     }
 
     /** Moves the days that are final to the history. */
     void pack(History history) {
-        while (lifetimeChargedNanoUsd > 3 * CARRY_NANO_USD && timeline.format() >= Format.RECORDS) {
-            lifetimeChargedNanoUsd -= CARRY_NANO_USD;
+        while (lifetimeChargedNanoUsd() > 3 * CARRY_NANO_USD && timeline.format() >= Format.RECORDS) {
+            sums.rows.add(row, Sums.LIFETIME_CHARGED, -CARRY_NANO_USD);
             lifetimeCarries++;
         }
-        days.removeFinal(timeline.oldestStampMillis(), this::hasAccountOf, (day, next) -> {
-            finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, day);
-            long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
-            records.add(
-                    history,
-                    timeline.format(),
-                    number(),
-                    new FinalDay(day.date(), day.budgetNanoUsd, day.totalsByExchange(), skipped));
-        });
+        days.removeFinal(
+                timeline.oldestStampMillis(), day -> accountsOf(day).findAny().isPresent(), (day, next) -> {
+                    finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, day);
+                    long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
+                    records.add(
+                            history,
+                            timeline.format(),
+                            number(),
+                            new FinalDay(day.date(), day.budgetNanoUsd(), day.totalsByExchange(), skipped));
+                });
     }
 
     @Override
@@ -327,8 +322,10 @@ public final class CampaignBook extends Page {
         out.record(terms, (item, each) -> each.write(item));
         out.record(definition, Parts::writeDefinition).record(listing, Parts::writeListing);
         out.records(days.all(), (item, day) -> day.write(item)).record(records, (item, each) -> each.write(item));
-        out.number(lifetimeChargedNanoUsd).number(lifetimeHeldNanoUsd).number(refusedNotices);
-        out.records(accounts, (item, account) -> account.write(item));
+        out.number(lifetimeChargedNanoUsd())
+                .number(sums.rows.get(row, Sums.LIFETIME_HELD))
+                .number(refusedNotices);
+        out.records(accounts, (item, account) -> table.write(account, item));
         out.record(days, (item, all) -> all.writeOrder(item))
                 .number(listedWallMillis)
                 .number(lifetimeCarries);
@@ -337,19 +334,22 @@ public final class CampaignBook extends Page {
         }
     }
 
-    static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Leases leases) {
+    static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
         var book = new CampaignBook(
                 timeline,
                 zones,
+                table,
                 in.record(CampaignTerms::read),
                 in.record(Parts::readDefinition),
                 in.record(Parts::readListing),
-                in.records(Day::read));
+                in.records(item -> Day.read(item, table.sums)));
         in.recordInto(book.records::read);
-        book.lifetimeChargedNanoUsd = in.amount();
-        book.lifetimeHeldNanoUsd = in.amount();
+        book.sums.rows.set(book.row, Sums.LIFETIME_CHARGED, in.amount());
+        book.sums.rows.set(book.row, Sums.LIFETIME_HELD, in.amount());
         book.refusedNotices = in.amount();
-        book.accounts.addAll(in.records(item -> LedgerAccount.read(item, book, leases)));
+        for (int left = in.index(); left > 0; left--) {
+            in.recordInto(item -> table.read(item, book, leases));
+        }
         if (in.more()) {
             in.recordInto(book.days::readOrder);
             book.listedWallMillis = in.amount();
@@ -359,7 +359,11 @@ public final class CampaignBook extends Page {
         return book;
     }
 
-    private boolean hasAccountOf(Day day) {
-        return accounts.stream().anyMatch(account -> account.day().epochDay() == day.epochDay());
+    private long heldNanoUsd(int account) {
+        return table.rows.get(account, Accounts.HELD);
+    }
+
+    private IntStream accountsOf(Day day) {
+        return accounts.intStream().filter(account -> table.day(account).epochDay() == day.epochDay());
     }
 }

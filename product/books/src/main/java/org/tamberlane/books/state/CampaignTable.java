@@ -31,6 +31,7 @@ final class CampaignTable {
     private final NavigableMap<String, CampaignBook> byId = new TreeMap<>();
     private final Timeline timeline;
     private final History history;
+    final Accounts accounts;
     final Calendar calendar;
     final CampaignNumbers numbers = new CampaignNumbers();
     final Zones zones = new Zones();
@@ -43,6 +44,7 @@ final class CampaignTable {
     long sequence;
 
     CampaignTable(Timeline timeline, History history, Claimants claimants) {
+        this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
         this.timeline = timeline;
         this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist);
@@ -145,7 +147,8 @@ final class CampaignTable {
 
     private void create(String actor, CampaignTerms terms, byte[] offer) {
         long now = timeline.wallMillis();
-        Day day = Day.at(now, zones.get(terms.zoneName()), terms.dailyNanoUsd());
+        Day day = Day.at(accounts.sums, now, zones.get(terms.zoneName()), terms.dailyNanoUsd())
+                .open();
         day.replan(now);
         var definition = new Definition(++sequence, byNumber.size(), offer);
         var listing = new Listing(
@@ -159,7 +162,7 @@ final class CampaignTable {
                 false,
                 0,
                 Standing.ONE);
-        var book = new CampaignBook(timeline, zones, terms, definition, listing, List.of(day));
+        var book = new CampaignBook(timeline, zones, accounts, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
         definitions.add(definition);
@@ -286,14 +289,16 @@ final class CampaignTable {
         if (open && !before.open()) {
             book.today().replan(timeline.wallMillis());
         }
+        book.copyToSums();
         if (newGeneration) {
-            List.copyOf(book.accounts).forEach(LedgerAccount::recount);
+            book.accounts.clone().forEach(accounts::recount);
         }
         calendar.schedule(book);
     }
 
     private void add(CampaignBook book) {
         byNumber.add(book);
+        book.copyToSums();
         offerBytes += book.definition.offer().length;
         byId.put(book.terms.id(), book);
         numbers.add(book.terms.id(), book.number());

@@ -1,16 +1,15 @@
 package org.tamberlane.books.state;
 
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.released.UnkeptCorrections;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
 
 /** Moves the money of a bid that has an outcome: out of what is held for it, or else out of what is free. */
 final class Charges {
     private final Timeline timeline;
+    private final Accounts accounts;
     private final Leases leases;
     private final Periods periods;
     private final Claimants claimants;
@@ -19,7 +18,8 @@ final class Charges {
     /** How a win stands after a notice, and whether what its bid reserved beyond its charge is kept for it. */
     record Corrected(RecordedWin win, boolean keeps) {}
 
-    Charges(Timeline timeline, Leases leases, Periods periods, Claimants claimants, KeptMoney kept) {
+    Charges(Timeline timeline, Accounts accounts, Leases leases, Periods periods, Claimants claimants, KeptMoney kept) {
+        this.accounts = accounts;
         this.kept = kept;
         this.timeline = timeline;
         this.leases = leases;
@@ -28,36 +28,35 @@ final class Charges {
     }
 
     /** Whether a bid's money has not lapsed: its period is open, or a claim has kept it for this notice. */
-    boolean isInTime(Notice notice) {
-        return periods.isOpen(notice.bid().stampMillis()) || claimants.cover(notice);
+    boolean isInTime(NoticeFields notice) {
+        return periods.isOpen(notice.stampMillis()) || claimants.cover(notice);
     }
 
     /** The account that still holds a bid's price. Only a restore can lose it while the notice is in time. */
-    @Nullable
-    LedgerAccount accountHolding(Notice notice) {
-        Bid bid = notice.bid();
-        BrokerLease lease = isInTime(notice) ? leases.get(bid.brokerLease()) : null;
-        LedgerAccount account = lease == null ? null : lease.account(bid.campaign(), bid.generation());
-        return account != null && account.holds(bid) ? account : null;
+    int accountHolding(NoticeFields notice) {
+        BrokerLease lease = isInTime(notice) ? leases.get(notice.brokerLease()) : null;
+        int account = lease == null ? Arena.NONE : lease.find(notice.campaign(), notice.generation());
+        return account != Arena.NONE && accounts.holds(account, notice.day(), notice.reservedNanoUsd())
+                ? account
+                : Arena.NONE;
     }
 
-    void resolve(LedgerAccount account, Bid bid, long chargedNanoUsd) {
-        account.book().beforeChange();
-        periods.resolve(account, bid);
-        account.release(bid, chargedNanoUsd);
+    void resolve(int account, NoticeFields notice, long chargedNanoUsd) {
+        periods.resolve(account, notice.stampMillis(), notice.reservedNanoUsd());
+        accounts.resolve(account, notice.day(), notice.reservedNanoUsd(), chargedNanoUsd);
     }
 
     /** Takes a bid's first win. */
-    RecordedWin charge(Notice notice, boolean afterLoss, CampaignBook book, Day day) {
+    RecordedWin charge(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day) {
         long price = RecordedWin.priceNanoUsd(notice);
-        LedgerAccount account = afterLoss ? null : accountHolding(notice);
-        if (account != null) {
+        int account = afterLoss ? Arena.NONE : accountHolding(notice);
+        if (account != Arena.NONE) {
             RecordedWin win = RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
             if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
-                resolve(account, notice.bid(), notice.bid().reservedNanoUsd());
-                kept.keep(notice.bid(), notice.bid().reservedNanoUsd() - price);
+                resolve(account, notice, notice.reservedNanoUsd());
+                kept.keep(notice, notice.reservedNanoUsd() - price);
             } else {
-                resolve(account, notice.bid(), price);
+                resolve(account, notice, price);
             }
             return win;
         }
@@ -74,26 +73,30 @@ final class Charges {
      * @param keptBefore whether what the bid reserved beyond its charge has been kept for it
      */
     Corrected correct(
-            RecordedWin before, boolean keptBefore, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
-        Bid bid = notice.bid();
+            RecordedWin before,
+            boolean keptBefore,
+            NoticeFields notice,
+            boolean afterLoss,
+            CampaignBook book,
+            Day day) {
         boolean reprices = before.isRepricedBy(notice);
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
-        boolean ofItsDay = before.day() == bid.day();
+        boolean ofItsDay = before.day() == notice.day();
         boolean keeps = keptBefore && ofItsDay;
         // The day is first charged all that the win may have, and then gets back what it does not need.
         long paid = before.chargedNanoUsd();
         if (keeps && isInTime(notice)) {
-            paid += kept.charge(bid, bid.reservedNanoUsd() - paid);
+            paid += kept.charge(notice, notice.reservedNanoUsd() - paid);
         } else if (price > paid
                 && ofItsDay
                 && before.timing() == Timing.AFTER_WINDOW
                 && !afterLoss
                 && claimants.cover(notice)) {
-            LedgerAccount account = accountHolding(notice);
-            if (account != null && paid < bid.reservedNanoUsd()) {
-                resolve(account, bid, bid.reservedNanoUsd() - paid);
-                paid = bid.reservedNanoUsd();
+            int account = accountHolding(notice);
+            if (account != Arena.NONE && paid < notice.reservedNanoUsd()) {
+                resolve(account, notice, notice.reservedNanoUsd() - paid);
+                paid = notice.reservedNanoUsd();
                 keeps = true;
             }
         }
@@ -110,7 +113,7 @@ final class Charges {
                 before.timing(),
                 reprices ? notice.kind() : before.basis());
         if (keeps && after.mayBeRepriced()) {
-            kept.keep(bid, paid - after.chargedNanoUsd());
+            kept.keep(notice, paid - after.chargedNanoUsd());
         } else {
             book.move(day, after.chargedNanoUsd() - paid, 0);
         }
@@ -118,16 +121,14 @@ final class Charges {
     }
 
     /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */
-    RecordedWin correctUnkept(RecordedWin before, Notice notice, boolean afterLoss, CampaignBook book, Day day) {
-        boolean claimed = before.isWrittenOffAsLate()
-                && !afterLoss
-                && before.day() == notice.bid().day()
-                && claimants.cover(notice);
-        LedgerAccount account = claimed ? accountHolding(notice) : null;
+    RecordedWin correctUnkept(RecordedWin before, NoticeFields notice, boolean afterLoss, CampaignBook book, Day day) {
+        boolean claimed =
+                before.isWrittenOffAsLate() && !afterLoss && before.day() == notice.day() && claimants.cover(notice);
+        int account = claimed ? accountHolding(notice) : Arena.NONE;
         RecordedWin after = UnkeptCorrections.correct(
-                before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != null);
-        if (account != null) {
-            resolve(account, notice.bid(), after.chargedNanoUsd());
+                before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != Arena.NONE);
+        if (account != Arena.NONE) {
+            resolve(account, notice, after.chargedNanoUsd());
         } else {
             book.move(day, after.chargedNanoUsd() - before.chargedNanoUsd(), 0);
         }

@@ -15,8 +15,8 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -110,12 +110,6 @@ final class Claimants {
     }
 
     /** How much of an account's money the standing claims ask for. */
-    long claimedNanoUsd(LedgerAccount account) {
-        return byTaker.isEmpty()
-                ? 0
-                : claimedNanoUsd(new AccountId(account.lease().id(), account.campaign, account.generation));
-    }
-
     long claimedNanoUsd(AccountId account) {
         if (byTaker.isEmpty()) {
             return 0;
@@ -152,16 +146,16 @@ final class Claimants {
     }
 
     /** Whether this win, whose period has closed, was among the claims that stood at its closing. */
-    boolean cover(Notice notice) {
-        Claimant claimant = byTaker.get(notice.custody().taker());
-        long period = Timeline.periodOf(notice.bid().stampMillis());
+    boolean cover(NoticeFields notice) {
+        Claimant claimant = byTaker.get(notice.taker());
+        long period = Timeline.periodOf(notice.stampMillis());
         if (claimant == null
                 || period < claimant.sincePeriod
-                || notice.bid().stampMillis() < timeline.oldestStampMillis() - PAST_HORIZON_MILLIS) {
+                || notice.stampMillis() < timeline.oldestStampMillis() - PAST_HORIZON_MILLIS) {
             return false;
         }
         Map.Entry<Long, Long> closing = claimant.stampByClosing.higherEntry(period);
-        return closing != null && notice.custody().takenStampMillis() < closing.getValue();
+        return closing != null && notice.takenStampMillis() < closing.getValue();
     }
 
     /** No win of an older stamp can be paid from held money. */

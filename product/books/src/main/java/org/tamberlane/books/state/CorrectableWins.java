@@ -12,8 +12,8 @@ import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -59,33 +59,33 @@ final class CorrectableWins {
     private final NavigableMap<Source, Part> parts = new TreeMap<>(Source.ORDER);
 
     @Nullable
-    RecordedWin get(Bid bid) {
-        Part part = partOf(bid);
-        RecordedWin win = part == null ? null : part.byNumber.get((int) bid.number());
+    RecordedWin get(NoticeFields notice) {
+        Part part = partOf(notice);
+        RecordedWin win = part == null ? null : part.byNumber.get((int) notice.number());
         if (win != null) {
             return win;
         }
-        if (unpriced.contains(bid)) {
-            return withoutPrice(bid);
+        if (unpriced.contains(notice)) {
+            return withoutPrice(notice);
         }
-        return keeping.contains(bid) ? atZero(bid) : null;
+        return keeping.contains(notice) ? atZero(notice) : null;
     }
 
     /** @param keeps whether what its bid reserved beyond its charge is kept for it */
-    void put(Bid bid, RecordedWin win, boolean keeps) {
-        remove(bid);
+    void put(NoticeFields notice, RecordedWin win, boolean keeps) {
+        remove(notice);
         if (!win.isCorrectable()) {
             return;
         }
-        if (win.equals(withoutPrice(bid))) {
-            unpriced.add(bid);
+        if (win.equals(withoutPrice(notice))) {
+            unpriced.add(notice);
             return;
         }
         if (keeps) {
-            keeping.add(bid);
+            keeping.add(notice);
         }
-        if (!keeps || !win.equals(atZero(bid))) {
-            put(BidKey.of(bid), bid.stampMillis(), win);
+        if (!keeps || !win.equals(atZero(notice))) {
+            put(BidKey.of(notice), notice.stampMillis(), win);
         }
     }
 
@@ -123,26 +123,26 @@ final class CorrectableWins {
         }
     }
 
-    static RecordedWin withoutPrice(Bid bid) {
-        long reserved = bid.reservedNanoUsd();
-        return new RecordedWin(bid.day(), reserved, reserved, 0, Timing.IN_WINDOW, Notice.Kind.UNPRICED_WIN);
+    static RecordedWin withoutPrice(NoticeFields notice) {
+        long reserved = notice.reservedNanoUsd();
+        return new RecordedWin(notice.day(), reserved, reserved, 0, Timing.IN_WINDOW, Notice.Kind.UNPRICED_WIN);
     }
 
-    private static RecordedWin atZero(Bid bid) {
-        return new RecordedWin(bid.day(), 0, 0, 0, Timing.IN_WINDOW, Notice.Kind.WIN_WITHOUT_MULTIPLIER);
+    private static RecordedWin atZero(NoticeFields notice) {
+        return new RecordedWin(notice.day(), 0, 0, 0, Timing.IN_WINDOW, Notice.Kind.WIN_WITHOUT_MULTIPLIER);
     }
 
-    private void remove(Bid bid) {
-        unpriced.remove(bid);
-        keeping.remove(bid);
-        Part part = partOf(bid);
+    private void remove(NoticeFields notice) {
+        unpriced.remove(notice);
+        keeping.remove(notice);
+        Part part = partOf(notice);
         if (part != null) {
             part.beforeChange();
-            part.byNumber.remove((int) bid.number());
+            part.byNumber.remove((int) notice.number());
         }
     }
 
-    private @Nullable Part partOf(Bid bid) {
-        return parts.isEmpty() ? null : parts.get(new Source(BidKey.of(bid), bid.stampMillis()));
+    private @Nullable Part partOf(NoticeFields notice) {
+        return parts.isEmpty() ? null : parts.get(new Source(BidKey.of(notice), notice.stampMillis()));
     }
 }

@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.Totals;
@@ -23,19 +22,16 @@ public final class Day {
 
     private final int epochDay;
     private final long startMillis;
+    private final Sums sums;
+
+    /** Of its {@link Sums}, which it has while it is one of a campaign's days. */
+    private int row = Arena.NONE;
+
     final ExchangeTotals totals = new ExchangeTotals();
     long endMillis;
-    long budgetNanoUsd;
-    long chargedNanoUsd;
-    long heldNanoUsd;
-    long usedNanoUsd;
-    long resolvedNanoUsd;
-    long lapsedNanoUsd;
+    private long budgetNanoUsd;
     long replannedMillis;
     long chargedWhenReplannedNanoUsd;
-
-    /** What its totals show as written off for lateness, up to {@link #MOST_WRITE_OFFS_NANO_USD}. */
-    long lateWriteOffsNanoUsd;
 
     @Nullable
     PlanMark planMark;
@@ -47,8 +43,7 @@ public final class Day {
     boolean awaited;
 
     /** The day before, while bids of that day may have been made with the money of this one's accounts. */
-    @Nullable
-    Day earlier;
+    private @Nullable Day earlier;
 
     /** The part of the held money that is in the next day's accounts, and so is held on both days. */
     long sharedNanoUsd;
@@ -56,7 +51,8 @@ public final class Day {
     /** The newest stamp under which the next day's accounts may bid for this one. */
     long sharedUntilStampMillis;
 
-    Day(int epochDay, long startMillis, long endMillis, long budgetNanoUsd) {
+    private Day(Sums sums, int epochDay, long startMillis, long endMillis, long budgetNanoUsd) {
+        this.sums = sums;
         this.epochDay = epochDay;
         this.startMillis = startMillis;
         this.endMillis = endMillis;
@@ -65,13 +61,14 @@ public final class Day {
     }
 
     /** The day that a wall time falls in. */
-    static Day at(long wallMillis, Zone zone, long budgetNanoUsd) {
-        return on(zone.dateAt(wallMillis).toEpochDay(), zone, budgetNanoUsd);
+    static Day at(Sums sums, long wallMillis, Zone zone, long budgetNanoUsd) {
+        return on(sums, zone.dateAt(wallMillis).toEpochDay(), zone, budgetNanoUsd);
     }
 
-    static Day on(long epochDay, Zone zone, long budgetNanoUsd) {
+    static Day on(Sums sums, long epochDay, Zone zone, long budgetNanoUsd) {
         LocalDate date = LocalDate.ofEpochDay(epochDay);
         return new Day(
+                sums,
                 Math.toIntExact(date.toEpochDay()),
                 zone.startMillis(date),
                 zone.startMillis(date.plusDays(1)),
@@ -99,31 +96,31 @@ public final class Day {
     }
 
     public long chargedNanoUsd() {
-        return chargedNanoUsd;
+        return sums.rows.get(row, Sums.CHARGED);
     }
 
     /** Leased out, or bid and awaiting an outcome. */
     public long heldNanoUsd() {
-        return heldNanoUsd;
+        return sums.rows.get(row, Sums.HELD);
     }
 
     public long committedNanoUsd() {
-        return chargedNanoUsd + heldNanoUsd;
+        return chargedNanoUsd() + heldNanoUsd();
     }
 
     /** All that brokers have reported as bid, which lags by a few seconds. */
     public long usedNanoUsd() {
-        return usedNanoUsd;
+        return sums.rows.get(row, Sums.USED);
     }
 
     /** The reserved amounts of the bids that had a win or a final loss within their window. */
     public long resolvedNanoUsd() {
-        return resolvedNanoUsd;
+        return sums.rows.get(row, Sums.RESOLVED);
     }
 
     /** The reserved amounts of the bids that had no notice within their window. */
     public long lapsedNanoUsd() {
-        return lapsedNanoUsd;
+        return sums.rows.get(row, Sums.LAPSED);
     }
 
     /** When the day began, or the campaign last opened or needed another plan, as every edit did before format 4. */
@@ -146,55 +143,82 @@ public final class Day {
 
     /** Whether nothing is held, and any further notice would be past the horizon. */
     public boolean isFinal(long oldestStampMillis) {
-        return heldNanoUsd == 0 && lastStampMillis < oldestStampMillis && !awaited;
+        return lastStampMillis < oldestStampMillis && heldNanoUsd() == 0 && !awaited;
+    }
+
+    int row() {
+        return row;
+    }
+
+    /** Gives it its sums. */
+    Day open() {
+        row = sums.add(epochDay);
+        setBudget(budgetNanoUsd);
+        return this;
+    }
+
+    void setBudget(long nanoUsd) {
+        budgetNanoUsd = nanoUsd;
+        sums.rows.set(row, Sums.BUDGET, nanoUsd);
+    }
+
+    void close() {
+        sums.remove(row);
+        row = Arena.NONE;
+    }
+
+    @Nullable
+    Day earlier() {
+        return earlier;
+    }
+
+    void setEarlier(@Nullable Day day) {
+        earlier = day;
+        sums.rows.setInt(row, Sums.SHARES, day == null ? 0 : 1);
+    }
+
+    /** For money that is held on another day too, or was. */
+    void setHeld(long nanoUsd) {
+        sums.rows.set(row, Sums.HELD, nanoUsd);
     }
 
     void setShared(long nanoUsd) {
-        heldNanoUsd += nanoUsd - sharedNanoUsd;
+        setHeld(heldNanoUsd() + nanoUsd - sharedNanoUsd);
         sharedNanoUsd = nanoUsd;
     }
 
-    void count(String exchange, WinRow win) {
-        totals.add(exchange, win);
-        if (win.recorded().uncoveredNanoUsd() != 0
-                || (win.corrected() != null && win.corrected().uncoveredNanoUsd() != 0)) {
-            sumLateWriteOffs();
-        }
-    }
-
-    private void sumLateWriteOffs() {
+    /** Must follow each change of what its totals show as written off for lateness. */
+    void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        lateWriteOffsNanoUsd = all.afterLossNanoUsd()
-                .add(all.afterWindowNanoUsd())
-                .min(BigInteger.valueOf(MOST_WRITE_OFFS_NANO_USD))
-                .longValueExact();
+        BigInteger late = all.afterLossNanoUsd().add(all.afterWindowNanoUsd());
+        sums.rows.set(
+                row,
+                Sums.LATE_WRITE_OFFS,
+                late.min(BigInteger.valueOf(MOST_WRITE_OFFS_NANO_USD)).longValueExact());
     }
 
     void replan(long wallMillis) {
         replannedMillis = wallMillis;
-        chargedWhenReplannedNanoUsd = chargedNanoUsd;
+        chargedWhenReplannedNanoUsd = chargedNanoUsd();
     }
 
     void write(WireWriter out) {
         out.number(epochDay).number(startMillis).number(endMillis).number(budgetNanoUsd);
-        out.number(chargedNanoUsd)
-                .number(heldNanoUsd)
-                .number(usedNanoUsd)
-                .number(resolvedNanoUsd)
-                .number(lapsedNanoUsd);
+        out.number(chargedNanoUsd()).number(heldNanoUsd());
+        out.number(usedNanoUsd()).number(resolvedNanoUsd()).number(lapsedNanoUsd());
         out.number(replannedMillis).number(chargedWhenReplannedNanoUsd).number(lastStampMillis);
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
     }
 
-    static Day read(WireReader in) {
-        var day = new Day((int) in.number(), in.number(), in.number(), in.amount());
-        day.chargedNanoUsd = in.amount();
-        day.heldNanoUsd = in.amount();
-        day.usedNanoUsd = in.number();
-        day.resolvedNanoUsd = in.number();
-        day.lapsedNanoUsd = in.number();
+    static Day read(WireReader in, Sums sums) {
+        Day day = new Day(sums, (int) in.number(), in.number(), in.number(), in.amount()).open();
+        sums.rows.set(day.row, Sums.CHARGED, in.amount());
+        sums.rows.set(day.row, Sums.HELD, in.amount());
+        sums.rows.set(day.row, Sums.USED, in.number());
+        sums.rows.set(day.row, Sums.RESOLVED, in.number());
+        sums.rows.set(day.row, Sums.LAPSED, in.number());
         day.replannedMillis = in.number();
         day.chargedWhenReplannedNanoUsd = in.amount();
         day.lastStampMillis = in.amount();

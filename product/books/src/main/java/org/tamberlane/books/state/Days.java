@@ -17,6 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * to it after a wrong clock brings no new budget.
  */
 final class Days {
+    private final Sums sums;
     private final List<Day> byDate;
     private Day today;
 
@@ -27,7 +28,8 @@ final class Days {
     private int newestRemoved;
 
     /** The last of them is today. */
-    Days(List<Day> oldestFirst) {
+    Days(Sums sums, List<Day> oldestFirst) {
+        this.sums = sums;
         byDate = new ArrayList<>(oldestFirst);
         today = byDate.getLast();
     }
@@ -65,17 +67,19 @@ final class Days {
 
     void setBudgetFromToday(long nanoUsd) {
         for (Day day : byDate) {
-            day.budgetNanoUsd = day.epochDay() >= today.epochDay() ? nanoUsd : day.budgetNanoUsd;
+            if (day.epochDay() >= today.epochDay()) {
+                day.setBudget(nanoUsd);
+            }
         }
     }
 
     /** Opens the day that follows today, to share its money, unless it has been open before or today has a share to let go. */
     boolean openTomorrow(Day next) {
-        if (next.epochDay() <= today.epochDay() || get(next.epochDay()) != null || today.earlier != null) {
+        if (next.epochDay() <= today.epochDay() || get(next.epochDay()) != null || today.earlier() != null) {
             return false;
         }
         tomorrow = add(next);
-        next.earlier = today;
+        next.setEarlier(today);
         today.sharedUntilStampMillis = Day.RUNNING;
         return true;
     }
@@ -93,7 +97,7 @@ final class Days {
         if (before == null || before.lastStampMillis < timeline.oldestStampMillis()) {
             return null;
         }
-        Day missed = add(Day.on(epochDay, zone, before.budgetNanoUsd));
+        Day missed = add(Day.on(sums, epochDay, zone, before.budgetNanoUsd()));
         missed.lastStampMillis = Math.min(before.lastStampMillis, timeline.bidStampMillis());
         missed.awaited = epochDay > today.epochDay();
         return missed;
@@ -115,7 +119,7 @@ final class Days {
         today.lastStampMillis = stampMillis;
         Day known = get(day.epochDay());
         today = known == null ? add(day) : known;
-        today.budgetNanoUsd = day.budgetNanoUsd;
+        today.setBudget(day.budgetNanoUsd());
         today.endMillis = day.endMillis;
         today.lastStampMillis = Day.RUNNING;
         today.replan(wallMillis);
@@ -129,7 +133,7 @@ final class Days {
         for (Day day : byDate) {
             epochDay = day.isFinal(oldestStampMillis) ? Math.max(epochDay, day.epochDay() + 1L) : epochDay;
         }
-        return epochDay < today.epochDay() ? Day.on(epochDay, zone, today.budgetNanoUsd) : null;
+        return epochDay < today.epochDay() ? Day.on(sums, epochDay, zone, today.budgetNanoUsd()) : null;
     }
 
     /** Hands over the oldest days, each with the next, while they are final. Forgets unused false dates. */
@@ -140,21 +144,27 @@ final class Days {
             Day removed = byDate.removeFirst();
             newestRemoved = Math.max(0, removed.epochDay());
             onRemoved.accept(removed, byDate.getFirst());
+            removed.close();
         }
-        byDate.removeIf(day -> day.awaited
-                && day.lastStampMillis < oldestStampMillis
-                && day.earlier == null
-                && day.heldNanoUsd == 0
-                && day.totals.size() == 0
-                && !hasAccounts.test(day)
-                && !isShared(day));
+        for (Day day : List.copyOf(byDate)) {
+            if (day.awaited
+                    && day.lastStampMillis < oldestStampMillis
+                    && day.earlier() == null
+                    && day.heldNanoUsd() == 0
+                    && day.totals.size() == 0
+                    && !hasAccounts.test(day)
+                    && !isShared(day)) {
+                byDate.remove(day);
+                day.close();
+            }
+        }
     }
 
     /** What the days' own records leave out. */
     void writeOrder(WireWriter out) {
         out.number(byDate.indexOf(today)).number(byDate.indexOf(tomorrow) + 1L);
         out.number(newestRemoved);
-        out.list(byDate, (item, day) -> item.number(byDate.indexOf(day.earlier) + 1L));
+        out.list(byDate, (item, day) -> item.number(byDate.indexOf(day.earlier()) + 1L));
     }
 
     void readOrder(WireReader in) {
@@ -163,7 +173,7 @@ final class Days {
         newestRemoved = in.index();
         List<Integer> earlier = in.list(WireReader::index);
         for (int i = 0; i < byDate.size(); i++) {
-            byDate.get(i).earlier = optional(earlier.get(i));
+            byDate.get(i).setEarlier(optional(earlier.get(i)));
         }
     }
 
@@ -174,7 +184,7 @@ final class Days {
 
     /** Whether a later day's accounts still hold money for this one. */
     boolean isShared(Day day) {
-        return byDate.stream().anyMatch(later -> Objects.equals(later.earlier, day));
+        return byDate.stream().anyMatch(later -> Objects.equals(later.earlier(), day));
     }
 
     private @Nullable Day optional(int place) {
@@ -182,7 +192,7 @@ final class Days {
     }
 
     private Day add(Day day) {
-        byDate.add(day);
+        byDate.add(day.open());
         byDate.sort(Comparator.comparingInt(Day::epochDay));
         return day;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -49,24 +50,26 @@ final class Epochs {
     }
 
     /** Whether the bid's campaign number means here what it meant when the bid was made. */
-    boolean shareCampaignOf(Bid bid) {
-        if (bid.epoch() == Bid.UNTAGGED) {
+    boolean shareCampaignOf(NoticeFields notice) {
+        if (notice.epoch() == Bid.UNTAGGED) {
             // Books that were founded with a tag have never made a bid without one.
-            return foundingTag == Bid.UNTAGGED && restores.stream().allMatch(restore -> keeps(restore, bid));
+            return foundingTag == Bid.UNTAGGED && restores.stream().allMatch(restore -> keeps(restore, notice));
         }
         long tag = foundingTag;
         for (Restore next : restores) {
-            if (bid.epoch() == tag) {
-                return bid.campaign() < next.campaigns();
+            if (notice.epoch() == tag) {
+                return notice.campaign() < next.campaigns();
             }
             tag = next.tag();
         }
-        return bid.epoch() == tag;
+        return notice.epoch() == tag;
     }
 
     /** Whether the bid came before the last restore, on a date that some time zone could have opened by then. */
-    boolean mayHaveMissedDayOf(Bid bid) {
-        return !restores.isEmpty() && bid.epoch() != tag() && bid.day() <= TimeUnit.MILLISECONDS.toDays(tag()) + 2;
+    boolean mayHaveMissedDayOf(NoticeFields notice) {
+        return !restores.isEmpty()
+                && notice.epoch() != tag()
+                && notice.day() <= TimeUnit.MILLISECONDS.toDays(tag()) + 2;
     }
 
     /** Oldest first. */
@@ -104,9 +107,9 @@ final class Epochs {
     }
 
     /** A bid with no tag is dated by its lease, as lease ids count on from the wall time at each restore. */
-    private static boolean keeps(Restore restore, Bid bid) {
-        return bid.brokerLease() >= restore.firstLease()
-                || (bid.brokerLease() < restore.foreignFromLease() && bid.campaign() < restore.campaigns());
+    private static boolean keeps(Restore restore, NoticeFields notice) {
+        return notice.brokerLease() >= restore.firstLease()
+                || (notice.brokerLease() < restore.foreignFromLease() && notice.campaign() < restore.campaigns());
     }
 
     private static Restore readRestore(WireReader in) {

@@ -3,7 +3,6 @@ package org.tamberlane.books.state;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.report.Totals;
 
 /** One day's {@link Totals} for each exchange. A win that is charged in time and in full changes only two numbers. */
@@ -41,14 +40,10 @@ final class ExchangeTotals {
         return all;
     }
 
-    void add(String exchange, WinRow win) {
-        if (win.isCorrection() || win.timing() != WinRow.Timing.IN_WINDOW || win.writtenOffNanoUsd() != 0) {
-            add(exchange, win.totals());
-        } else {
-            int place = open(exchange);
-            plain[2 * place] += win.chargedNanoUsd();
-            plain[2 * place + 1]++;
-        }
+    void addPlainWin(String exchange, long chargedNanoUsd) {
+        int place = open(exchange);
+        plain[2 * place] += chargedNanoUsd;
+        plain[2 * place + 1]++;
     }
 
     void add(String exchange, Totals more) {
@@ -56,7 +51,7 @@ final class ExchangeTotals {
         others[place] = others[place].plus(more);
     }
 
-    /** Reads what a win will change. See {@link Prefetch}. */
+    /** Reads what a win will change. See {@link Lookahead}. */
     long touch() {
         return (long) names.length + plain.length;
     }

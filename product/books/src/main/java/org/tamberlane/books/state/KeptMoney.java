@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.message.AccountId;
-import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -23,8 +23,8 @@ final class KeptMoney {
     private static final long CLOSED = -1;
 
     private record Owner(AccountId account, int day) {
-        Owner(Bid bid) {
-            this(AccountId.of(bid), bid.day());
+        Owner(NoticeFields notice) {
+            this(new AccountId(notice.brokerLease(), notice.campaign(), notice.generation()), notice.day());
         }
     }
 
@@ -65,9 +65,9 @@ final class KeptMoney {
     }
 
     /** Turns money that the bid's day has been charged into held money. */
-    void keep(Bid bid, long nanoUsd) {
-        var owner = new Owner(bid);
-        Period period = periodOf(bid);
+    void keep(NoticeFields notice, long nanoUsd) {
+        var owner = new Owner(notice);
+        Period period = periodOf(notice);
         move(owner, -nanoUsd, nanoUsd);
         period.add(owner, nanoUsd);
         if (period.number == CLOSED) {
@@ -76,9 +76,9 @@ final class KeptMoney {
     }
 
     /** Charges the bid's day with up to this much of what was kept, and returns how much that was. */
-    long charge(Bid bid, long mostNanoUsd) {
-        var owner = new Owner(bid);
-        Period period = periodOf(bid);
+    long charge(NoticeFields notice, long mostNanoUsd) {
+        var owner = new Owner(notice);
+        Period period = periodOf(notice);
         long nanoUsd = Math.clamp(mostNanoUsd, 0, period.nanoUsdByOwner.getLong(owner));
         move(owner, nanoUsd, -nanoUsd);
         period.add(owner, -nanoUsd);
@@ -126,13 +126,12 @@ final class KeptMoney {
     private void move(Owner owner, long chargedNanoUsd, long heldNanoUsd) {
         if (heldNanoUsd != 0) {
             CampaignBook book = Objects.requireNonNull(campaigns.get(owner.account.campaign()));
-            book.beforeChange();
-            book.move(Objects.requireNonNull(book.day(owner.day)), chargedNanoUsd, heldNanoUsd);
+            book.move(book.openDay(owner.day), chargedNanoUsd, heldNanoUsd);
         }
     }
 
-    private Period periodOf(Bid bid) {
-        long period = Timeline.periodOf(bid.stampMillis());
+    private Period periodOf(NoticeFields notice) {
+        long period = Timeline.periodOf(notice.stampMillis());
         return open(timeline.isOpen(period) ? period : CLOSED);
     }
 

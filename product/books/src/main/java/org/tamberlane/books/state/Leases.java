@@ -7,31 +7,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.released.Watermarks;
-import org.tamberlane.escrow.lease.Grantor;
-import org.tamberlane.escrow.lease.Lease;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.Ended;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Opened;
 import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** The brokers' leases: opening, renewing, granting and expiring. */
-final class Leases implements Grantor<LedgerAccount> {
+final class Leases {
     final Watermarks watermarks = new Watermarks();
-
     private final Long2ObjectLinkedOpenHashMap<BrokerLease> byId = new Long2ObjectLinkedOpenHashMap<>();
     private final Timeline timeline;
     private final CampaignTable campaigns;
+    private final Accounts accounts;
     private final Periods periods;
+    private final int[] loading = new int[Accounts.MOST_LOADED];
     private long nextId = 1;
 
     Leases(Timeline timeline, CampaignTable campaigns, Periods periods) {
         this.timeline = timeline;
         this.campaigns = campaigns;
+        this.accounts = campaigns.accounts;
         this.periods = periods;
     }
 
@@ -51,116 +55,172 @@ final class Leases implements Grantor<LedgerAccount> {
     Opened add(Open open) {
         long id = nextId++;
         long key = timeline.format() >= Format.RECORDS ? open.nonce() : Renewal.NO_KEY;
-        byId.put(id, new BrokerLease(new Lease<>(id, key, timeline.ledgerMillis()), open.holder(), open.region()));
+        byId.put(id, new BrokerLease(accounts, id, key, open.holder(), open.region(), timeline.ledgerMillis()));
         return new Opened(open.shard(), open.nonce(), id);
     }
 
     /** Returns the answer, or null if a newer renewal has had one. */
     @Nullable
     Message renew(Renewal renewal, List<Allotment> allotments, Stops stops) {
-        BrokerLease held = byId.get(renewal.lease());
-        if (held == null) {
+        BrokerLease lease = byId.get(renewal.lease());
+        if (lease == null || lease.ended) {
             return new Ended(renewal.shard(), renewal.lease());
         }
-
-        if (!held.hasEnded() && timeline.format() < Format.RECORDS) {
+        if (timeline.format() < Format.RECORDS) {
             watermarks.hear(renewal, timeline.ledgerMillis());
         }
-        return switch (held.lease.renew(renewal, timeline.ledgerMillis(), this)) {
-            case OUTDATED -> null;
-            case ENDED -> new Ended(renewal.shard(), renewal.lease());
-            case RENEWED -> {
-                allotments.forEach(allotment -> grant(held, allotment));
-                yield held.lease.reply(
-                        renewal, timeline.brokerPermit(), false, stops, campaigns.listings, timeline.terms());
-            }
-        };
+        if (renewal.sequence() <= lease.sequence) {
+            return null;
+        }
+        lease.acknowledge(Math.min(renewal.lastReply(), lease.sequence));
+        lease.sequence = renewal.sequence();
+        lease.renewedMillis = timeline.ledgerMillis();
+        boolean sound = merge(lease, renewal.reports());
+        if (!sound || renewal.closing()) {
+            end(lease, !sound);
+            return new Ended(renewal.shard(), renewal.lease());
+        }
+        grant(lease, allotments);
+        lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());
+        List<Listing> page = campaigns.listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
+        return new Reply(
+                renewal.shard(),
+                lease.id(),
+                renewal.sequence(),
+                timeline.brokerPermit(),
+                false,
+                stops,
+                lease.sendGrants(),
+                page,
+                !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),
+                timeline.terms());
     }
 
     /** Expires the leases that are overdue, and forgets those that have ended and settled. */
     void expireOverdue() {
-        for (BrokerLease held : byId.values()) {
-            if (held.lease.isOverdue(timeline.ledgerMillis())) {
-                held.lease.expire(this);
+        for (var each = byId.values().iterator(); each.hasNext(); ) {
+            BrokerLease lease = each.next();
+            if (!lease.ended && timeline.ledgerMillis() - lease.renewedMillis >= Terms.LEASE_MILLIS) {
+                end(lease, true);
+            }
+            if (lease.ended && lease.accountCount() == 0) {
+                each.remove();
+                accounts.forget(lease);
             }
         }
-        byId.values().removeIf(held -> held.hasEnded() && held.accounts().isEmpty());
         watermarks.forgetExpired(timeline.ledgerMillis());
     }
 
     /** Expires every lease, and returns the id that the next will have, which is no lower than a floor. */
     long expireAll(long idFloor) {
-        for (BrokerLease held : byId.values()) {
-            if (!held.hasEnded()) {
-                held.lease.expire(this);
-            }
-        }
+        byId.values().stream().filter(lease -> !lease.ended).forEach(lease -> end(lease, true));
         nextId = Math.max(nextId, idFloor);
         return nextId;
     }
 
-    @Override
-    public @Nullable LedgerAccount open(Lease<LedgerAccount> lease, int campaign, int generation) {
-        CampaignBook book = campaigns.get(campaign);
-        if (book == null || book.listing.generation() != generation) {
-            return null;
-        }
-        book.beforeChange();
-        var account = new LedgerAccount(book, generation, book.days.leased(), byId.get(lease.id()));
-        book.accounts.add(account);
-        account.lease().opened(account);
-        return account;
-    }
-
-    @Override
-    public void reported(
-            Lease<LedgerAccount> lease, LedgerAccount account, long newlyUsedNanoUsd, long newlyReturnedNanoUsd) {
-        account.discountForfeits(newlyUsedNanoUsd);
-        account.bookReport();
-        if (newlyUsedNanoUsd > 0) {
-            periods.use(account, account.usedStampMillis, newlyUsedNanoUsd);
-        }
-        account.rebalance();
-    }
-
     void write(WireWriter out) {
-        out.number(nextId).records(byId.values(), (item, held) -> held.write(item));
+        out.number(nextId).records(byId.values(), (item, lease) -> lease.write(item));
     }
 
     void read(WireReader in) {
         nextId = in.amount();
-        in.records(BrokerLease::read).forEach(held -> byId.put(held.id(), held));
+        in.records(item -> BrokerLease.read(item, accounts)).forEach(lease -> byId.put(lease.id(), lease));
     }
 
-    /** Takes an account of a snapshot. */
-    void load(LedgerAccount account) {
-        account.lease().lease.restore(account);
-        account.lease().opened(account);
-        account.recount();
-        account.lease().heldNanoUsd.add(account.heldNanoUsd());
+    /** Takes an account of a snapshot. Its grant is sent again, in case the holder never heard it. */
+    void load(int account) {
+        BrokerLease lease = accounts.lease(account);
+        if (!lease.ended) {
+            lease.announceGrant(account);
+        }
+        lease.heldNanoUsd.add(accounts.rows.get(account, Accounts.HELD));
+        accounts.recount(account);
         periods.load(account);
     }
 
+    /** Returns false at the first totals that no working holder could send. */
+    private boolean merge(BrokerLease lease, List<Report> reports) {
+        for (int from = 0; from < reports.size(); from += loading.length) {
+            int count = Math.min(loading.length, reports.size() - from);
+            for (int i = 0; i < count; i++) {
+                loading[i] = lease.newest(reports.get(from + i).campaign());
+            }
+            accounts.loadWhole(loading, 0, count, false);
+            for (int i = 0; i < count; i++) {
+                if (!merge(lease, reports.get(from + i))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean merge(BrokerLease lease, Report report) {
+        int account = lease.find(report.campaign(), report.generation());
+        if (account == Arena.NONE) {
+            CampaignBook book = campaigns.get(report.campaign());
+            if (book == null || book.listing.generation() != report.generation()) {
+                return true;
+            }
+            account = accounts.open(lease, book, report.generation(), book.days.leased());
+        }
+        long used = report.usedNanoUsd() - accounts.rows.get(account, Accounts.USED);
+        long returned = report.returnedNanoUsd() - accounts.rows.get(account, Accounts.RETURNED);
+        long unspent = accounts.unspentNanoUsd(account);
+        if (used < 0 || returned < 0 || used > unspent || returned > unspent - used) {
+            return false;
+        }
+        if (used > 0
+                || returned > 0
+                || report.wantedNanoUsd() != accounts.rows.get(account, Accounts.WANTED)
+                || report.urgent() != accounts.has(account, Accounts.URGENT)) {
+            accounts.note(account, report, used);
+            periods.use(account, Math.min(report.usedStampMillis(), lease.newestStampMillis), used);
+            accounts.report(account, used, returned, report.wantedNanoUsd());
+        }
+        return true;
+    }
+
+    /** @param restIsUsed it ends without the holder's word, so all that it still had counts as used */
+    private void end(BrokerLease lease, boolean restIsUsed) {
+        lease.ended = true;
+        lease.acknowledge(lease.sequence);
+        for (int account : lease.rows().toIntArray()) {
+            long rest = accounts.unspentNanoUsd(account);
+            long used = restIsUsed ? rest : 0;
+            periods.use(account, lease.newestStampMillis, used);
+            accounts.report(account, used, rest - used, accounts.rows.get(account, Accounts.GRANTED));
+        }
+    }
+
+    private void grant(BrokerLease lease, List<Allotment> allotments) {
+        for (int from = 0; from < allotments.size(); from += loading.length) {
+            int count = Math.min(loading.length, allotments.size() - from);
+            for (int i = 0; i < count; i++) {
+                loading[i] = lease.newest(allotments.get(from + i).campaign());
+            }
+            accounts.loadWhole(loading, 0, count, false);
+            for (int i = 0; i < count; i++) {
+                grant(lease, allotments.get(from + i));
+            }
+        }
+    }
+
     /** Grants what the pacer proposes. If the money does not cover that, it grants the whole bids that it does. */
-    private void grant(BrokerLease held, Allotment allotment) {
-        LedgerAccount account = held.account(allotment.campaign(), allotment.generation());
-        if (account == null
-                || !account.isCurrent()
-                || !account.book().listing.open()
-                || allotment.grantedNanoUsd() - account.grantedNanoUsd <= 0) {
+    private void grant(BrokerLease lease, Allotment allotment) {
+        int account = lease.find(allotment.campaign(), allotment.generation());
+        long granted = accounts.rows.get(account, Accounts.GRANTED);
+        if (account == Arena.NONE || !accounts.isCurrent(account) || allotment.grantedNanoUsd() - granted <= 0) {
             return;
         }
-        CampaignBook book = account.book();
-
-        long asked = Math.min(allotment.grantedNanoUsd() - account.grantedNanoUsd, account.unmetNanoUsd());
-        long room = Math.min(
-                book.grantableNanoUsd(),
-                Math.max(0, allotment.ceilingNanoUsd()) - book.today().committedNanoUsd());
-        long more = asked <= room ? asked : room - room % Math.max(1, book.terms.bidNanoUsd());
+        long asked = Math.min(allotment.grantedNanoUsd() - granted, accounts.unmetNanoUsd(account));
+        long room = accounts.roomNanoUsd(account, allotment.ceilingNanoUsd());
+        long more = asked <= room
+                ? asked
+                : room - room % Math.max(1, accounts.book(account).terms.bidNanoUsd());
         if (more > 0) {
-            book.beforeChange();
-            held.lease.grant(account, more);
-            account.rebalance();
+            accounts.grant(account, more);
+            lease.announceGrant(account);
         }
     }
 }

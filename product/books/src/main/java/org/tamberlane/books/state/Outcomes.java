@@ -6,20 +6,19 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -40,13 +39,15 @@ final class Outcomes {
     final RecentWins recent = new RecentWins();
     private final NavigableMap<Long, SortedMap<String, Long>> refusalsByUtcDay = new TreeMap<>();
     private final Timeline timeline;
+    private final CampaignTable campaigns;
     private final Charges charges;
     private final Claimants claimants;
     private long wins;
     private Totals writtenOff = Totals.NONE;
 
-    Outcomes(Timeline timeline, Charges charges, Claimants claimants) {
+    Outcomes(Timeline timeline, CampaignTable campaigns, Charges charges, Claimants claimants) {
         this.timeline = timeline;
+        this.campaigns = campaigns;
         this.charges = charges;
         this.claimants = claimants;
     }
@@ -60,63 +61,64 @@ final class Outcomes {
     }
 
     /** Whether only the win log can tell if this notice is a repeat. */
-    boolean needsFinding(Notice notice) {
-        return notice.bid().stampMillis() < timeline.oldestStampMillis()
+    boolean needsFinding(NoticeFields notice) {
+        return notice.stampMillis() < timeline.oldestStampMillis()
                 && isOwedRecord(notice)
-                && recent.get(notice.bid()) == null;
+                && recent.get(notice) == null;
     }
 
-    boolean isMereRepeat(Notice notice) {
-        Bid bid = notice.bid();
+    boolean isMereRepeat(NoticeFields notice) {
         return notice.kind() != Notice.Kind.FINAL_LOSS
-                && bid.stampMillis() >= timeline.oldestStampMillis()
-                && won.contains(bid)
-                && correctable.get(bid) == null
-                && recent.get(bid) == null;
+                && notice.stampMillis() >= timeline.oldestStampMillis()
+                && won.contains(notice)
+                && correctable.get(notice) == null
+                && recent.get(notice) == null;
     }
 
-    boolean isSettled(Bid bid) {
-        RecordedWin win = recent.get(bid);
+    boolean isSettled(NoticeFields notice) {
+        RecordedWin win = recent.get(notice);
         boolean keeps = timeline.format() >= Format.KEPT_FOR_CORRECTIONS;
         if (win != null) {
             return keeps ? !win.isCorrectable() : !win.isWrittenOffAsLate();
         }
-        return won.contains(bid)
-                && (!keeps || (bid.stampMillis() >= timeline.oldestStampMillis() && correctable.get(bid) == null));
+        return won.contains(notice)
+                && (!keeps
+                        || (notice.stampMillis() >= timeline.oldestStampMillis() && correctable.get(notice) == null));
     }
 
-    /** Records a notice for a campaign, which is null if these books never had it. It has a finding if it needs one. */
-    Receipt record(Notice notice, @Nullable CampaignBook book, @Nullable Finding finding, Consumer<WinRow> winLog) {
-        Bid bid = notice.bid();
-        if (notice.kind() == Notice.Kind.FINAL_LOSS) {
+    /** Records a notice. It has a finding if it needs one. */
+    Receipt record(NoticeFields notice, @Nullable Finding finding, WinSink winLog) {
+        boolean isOurs = timeline.epochs.shareCampaignOf(notice);
+        if (notice.isLoss()) {
             // Past the horizon, nothing tells whether the bid has won.
-            if (book != null && bid.stampMillis() >= timeline.oldestStampMillis()) {
+            if (isOurs && notice.stampMillis() >= timeline.oldestStampMillis()) {
                 recordLoss(notice);
             }
             return Receipt.SAVED;
         }
-        boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
-        Day day = book == null ? null : dayOf(bid, book);
+        CampaignBook book = isOurs ? campaigns.get(notice.campaign()) : null;
+        boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
+        Day day = book == null ? null : dayOf(notice, book);
         if (book == null || ((pastHorizon || day == null) && !isOwedRecord(notice))) {
-            refuse(bid, book);
+            refuse(notice, book);
             return Receipt.GONE;
         }
-        if (!pastHorizon && won.add(bid)) {
+        if (!pastHorizon && won.add(notice)) {
             recordWin(notice, book, day, true, winLog);
             return Receipt.SAVED;
         }
-        RecordedWin before = recent.get(bid);
+        RecordedWin before = recent.get(notice);
         if (before == null && finding != null) {
             before = finding.recorded();
             if (before == null) {
                 recordWin(notice, book, day, finding.certain(), winLog);
             }
         } else if (before == null && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
-            before = correctable.get(bid);
+            before = correctable.get(notice);
         } else if (before == null
                 && notice.kind().corrects(Notice.Kind.UNPRICED_WIN)
-                && correctable.unpriced.remove(bid)) {
-            before = CorrectableWins.withoutPrice(bid);
+                && correctable.unpriced.remove(notice)) {
+            before = CorrectableWins.withoutPrice(notice);
         }
         if (before != null && before.isCorrectable()) {
             correct(before, notice, book, winLog);
@@ -163,25 +165,23 @@ final class Outcomes {
     }
 
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since. */
-    private boolean isOwedRecord(Notice notice) {
-        Custody custody = notice.custody();
-        long ageMillis =
-                custody.takenStampMillis() - Terms.PERMIT_MILLIS - notice.bid().stampMillis();
-        return custody.forwarded()
+    private boolean isOwedRecord(NoticeFields notice) {
+        long ageMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS - notice.stampMillis();
+        return notice.isForwarded()
                 && notice.kind() != Notice.Kind.FINAL_LOSS
                 && ageMillis <= timeline.settings().horizonMillis();
     }
 
     /** The bid's day, if that is open. Books that were restored since the bid may never have had it. */
-    private @Nullable Day dayOf(Bid bid, CampaignBook book) {
-        if (book.day(bid.day()) == null
+    private @Nullable Day dayOf(NoticeFields notice, CampaignBook book) {
+        if (book.day(notice.day()) == null
                 && timeline.format() >= Format.DAYS_SINCE_BACKUP
-                && bid.stampMillis() >= timeline.oldestStampMillis()
-                && timeline.epochs.mayHaveMissedDayOf(bid)) {
+                && notice.stampMillis() >= timeline.oldestStampMillis()
+                && timeline.epochs.mayHaveMissedDayOf(notice)) {
             book.beforeChange();
-            return book.days.openMissed(bid.day(), book.zone(), timeline);
+            return book.days.openMissed(notice.day(), book.zone(), timeline);
         }
-        return openDay(book, bid.day());
+        return openDay(book, notice.day());
     }
 
     private @Nullable Day openDay(CampaignBook book, int epochDay) {
@@ -189,94 +189,104 @@ final class Outcomes {
         return day == null || day.isFinal(timeline.oldestStampMillis()) ? null : day;
     }
 
-    private void recordLoss(Notice notice) {
-        LedgerAccount account = charges.accountHolding(notice);
-        if (account != null && !won.contains(notice.bid()) && lost.add(notice.bid())) {
-            charges.resolve(account, notice.bid(), 0);
-            timeline.sources.lost(notice.bid().source(), notice.bid().stampMillis());
+    private void recordLoss(NoticeFields notice) {
+        int account = charges.accountHolding(notice);
+        if (account != Arena.NONE && !won.contains(notice) && lost.add(notice)) {
+            charges.resolve(account, notice, 0);
+            timeline.sources.lost(notice.source(), notice.stampMillis());
         }
     }
 
     /** A final day can't change, so its win is written off today. Nor is one charged that may have been before. */
     private void recordWin(
-            Notice notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, Consumer<WinRow> winLog) {
-        Bid bid = notice.bid();
+            NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, WinSink winLog) {
         Day day = ofBid == null ? book.today() : ofBid;
-        timeline.sources.won(bid.source());
+        timeline.sources.won(notice.source());
         book.beforeChange();
         RecordedWin win = ofBid != null && surelyNew
-                ? charges.charge(notice, charges.isInTime(notice) && lost.contains(bid), book, day)
+                ? charges.charge(notice, charges.isInTime(notice) && lost.contains(notice), book, day)
                 : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
-        boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
+        boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
             if (pastHorizon || win.isCorrectable()) {
-                remember(bid, win, win.timing() == Timing.IN_WINDOW);
+                remember(notice, win, win.timing() == Timing.IN_WINDOW);
             }
         } else if (timeline.format() >= Format.RECORDS && (pastHorizon || win.isCorrectable())) {
-            boolean chargedAsReserved = win.chargedNanoUsd() == bid.reservedNanoUsd() && win.aboveBidNanoUsd() == 0;
+            boolean chargedAsReserved = win.chargedNanoUsd() == notice.reservedNanoUsd() && win.aboveBidNanoUsd() == 0;
             if (!pastHorizon && win.unpriced() && chargedAsReserved) {
-                correctable.unpriced.add(bid);
+                correctable.unpriced.add(notice);
             } else {
-                recent.put(bid, win, pastHorizon);
+                recent.put(notice, win, pastHorizon);
             }
         }
-        log(new WinRow(book.terms.id(), notice.in(Custody.NONE), win, null, timeline.ledgerMillis()), day, winLog);
+        count(notice, win, null, book, day);
+        winLog.add(book.id, notice, win, timeline.ledgerMillis());
     }
 
-    private void correct(RecordedWin before, Notice notice, CampaignBook book, Consumer<WinRow> winLog) {
+    private void correct(RecordedWin before, NoticeFields notice, CampaignBook book, WinSink winLog) {
         Day day = openDay(book, before.day());
         // A repeat that names another campaign, exchange or amount than the first must not take back what isn't there.
-        if (day == null || !day.totals.get(countedUnder(notice.bid(), day)).includes(before.totals())) {
+        if (day == null || !day.totals.get(countedUnder(notice, day)).includes(before.totals())) {
             return;
         }
-        Bid bid = notice.bid();
         book.beforeChange();
-        boolean pastHorizon = bid.stampMillis() < timeline.oldestStampMillis();
+        boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         RecordedWin after;
         if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
             // An unpriced win has all its money in its charge.
-            boolean keeps = correctable.keeping.contains(bid) || before.equals(CorrectableWins.withoutPrice(bid));
-            Charges.Corrected corrected = charges.correct(before, keeps, notice, lost.contains(bid), book, day);
+            boolean keeps = correctable.keeping.contains(notice) || before.equals(CorrectableWins.withoutPrice(notice));
+            Charges.Corrected corrected = charges.correct(before, keeps, notice, lost.contains(notice), book, day);
             after = corrected.win();
             if (!after.equals(before)) {
-                remember(bid, after, corrected.keeps());
+                remember(notice, after, corrected.keeps());
             }
         } else {
-            after = charges.correctUnkept(before, notice, lost.contains(bid), book, day);
+            after = charges.correctUnkept(before, notice, lost.contains(notice), book, day);
             if (after.equals(before)) {
                 return;
             }
             if (pastHorizon || after.isCorrectable()) {
-                recent.put(bid, after, pastHorizon);
+                recent.put(notice, after, pastHorizon);
             } else {
-                recent.remove(bid);
+                recent.remove(notice);
             }
         }
         if (!after.totals().equals(before.totals())) {
-            var asRecorded = new Notice(after.basis(), bid, after.costNanoUsd(), notice.timeMillis());
-            log(new WinRow(book.terms.id(), asRecorded, after, before, timeline.ledgerMillis()), day, winLog);
+            var asRecorded = new Notice(after.basis(), notice.notice().bid(), after.costNanoUsd(), notice.timeMillis());
+            count(notice, after, before, book, day);
+            winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
         }
     }
 
-    private void remember(Bid bid, RecordedWin win, boolean keeps) {
-        if (bid.stampMillis() < timeline.oldestStampMillis()) {
-            recent.put(bid, win, true);
+    private void remember(NoticeFields notice, RecordedWin win, boolean keeps) {
+        if (notice.stampMillis() < timeline.oldestStampMillis()) {
+            recent.put(notice, win, true);
         } else {
-            recent.remove(bid);
+            recent.remove(notice);
         }
-        correctable.put(bid, win, keeps);
+        correctable.put(notice, win, keeps);
     }
 
-    private void log(WinRow row, Day day, Consumer<WinRow> winLog) {
-        day.count(countedUnder(row.bid(), day), row);
+    /** Counts a row of the win log. One that is charged in time and in full changes only three numbers. */
+    private void count(NoticeFields notice, RecordedWin win, @Nullable RecordedWin before, CampaignBook book, Day day) {
         wins++;
-        if (row.writtenOffNanoUsd() > 0 && timeline.format() >= Format.RECORDS) {
-            writtenOff = writtenOff.plus(row.totals().newWriteOffs());
+        String exchange = countedUnder(notice, day);
+        if (before == null && win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
+            day.totals.addPlainWin(exchange, win.chargedNanoUsd());
+            return;
         }
-        winLog.accept(row);
+        Totals more = before == null ? win.totals() : win.totals().minus(before.totals());
+        day.totals.add(exchange, more);
+        if (more.afterLossNanoUsd().signum() != 0 || more.afterWindowNanoUsd().signum() != 0) {
+            day.sumLateWriteOffs();
+            book.copyToSums();
+        }
+        if (more.writtenOffNanoUsd().signum() > 0 && timeline.format() >= Format.RECORDS) {
+            writtenOff = writtenOff.plus(more.newWriteOffs());
+        }
     }
 
-    private void refuse(Bid bid, @Nullable CampaignBook book) {
+    private void refuse(NoticeFields notice, @Nullable CampaignBook book) {
         if (book != null) {
             book.beforeChange();
             book.refusedNotices++;
@@ -284,7 +294,7 @@ final class Outcomes {
         long today = timeline.wallMillis() / DAY_MILLIS;
         SortedMap<String, Long> refusals = refusalsOn(today);
         refusals.merge(
-                countedUnder(bid, refusals.size() < MOST_EXCHANGES || refusals.containsKey(bid.exchange())),
+                countedUnder(notice, refusals.size() < MOST_EXCHANGES || refusals.containsKey(notice.exchange())),
                 1L,
                 Long::sum);
         if (timeline.format() < Format.RECORDS) {
@@ -295,13 +305,13 @@ final class Outcomes {
         }
     }
 
-    private String countedUnder(Bid bid, Day day) {
-        return countedUnder(bid, day.totals.size() < MOST_EXCHANGES || day.totals.has(bid.exchange()));
+    private String countedUnder(NoticeFields notice, Day day) {
+        return countedUnder(notice, day.totals.size() < MOST_EXCHANGES || day.totals.has(notice.exchange()));
     }
 
     /** The name to count a bid's notice under, given whether its day's figures have room for its exchange. */
-    private String countedUnder(Bid bid, boolean fits) {
-        return fits || timeline.format() < Format.BOUNDED_EXCHANGES ? bid.exchange() : OTHER_EXCHANGES;
+    private String countedUnder(NoticeFields notice, boolean fits) {
+        return fits || timeline.format() < Format.BOUNDED_EXCHANGES ? notice.exchange() : OTHER_EXCHANGES;
     }
 
     private SortedMap<String, Long> refusalsOn(long utcDay) {

@@ -1,53 +1,65 @@
 package org.tamberlane.books.state;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import org.tamberlane.escrow.message.Bid;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
-/** Which accounts have money in each open settlement period, so that closing one visits only those. */
+/**
+ * Which accounts have money in each open settlement period, so that closing one visits only those. An account that has
+ * settled stays listed, and its row may be another's by then, so each is asked again whether it is due.
+ */
 final class Periods {
-    private final NavigableMap<Long, List<LedgerAccount>> accountsByPeriod = new TreeMap<>();
+    private final Long2ObjectOpenHashMap<IntArrayList> accountsByPeriod = new Long2ObjectOpenHashMap<>();
+
     /** Those that a claim kept money in when they were last visited. */
-    private final Set<LedgerAccount> keeping = new LinkedHashSet<>();
+    private final IntSet keeping = new IntOpenHashSet();
 
     private final Timeline timeline;
     private final Claimants claimants;
+    private final Accounts accounts;
 
-    Periods(Timeline timeline, Claimants claimants) {
+    Periods(Timeline timeline, Claimants claimants, Accounts accounts) {
         this.timeline = timeline;
         this.claimants = claimants;
+        this.accounts = accounts;
     }
 
     boolean isOpen(long stampMillis) {
         return timeline.isOpen(Timeline.periodOf(stampMillis));
     }
 
-    void use(LedgerAccount account, long stampMillis, long nanoUsd) {
-        long period = timeline.periodOfUse(stampMillis);
-        if (account.use(period, nanoUsd)) {
-            enter(account, period);
+    /** Dates newly used money. */
+    void use(int account, long stampMillis, long nanoUsd) {
+        if (nanoUsd > 0) {
+            add(account, timeline.periodOfUse(stampMillis), nanoUsd);
         }
     }
 
     /** Counts a bid's first notice in the period of its stamp, where its used money is or will be counted after it. */
-    void resolve(LedgerAccount account, Bid bid) {
-        long period = Timeline.periodOf(bid.stampMillis());
-        if (!timeline.isOpen(period)) {
-            account.resolveKept(bid.reservedNanoUsd());
-        } else if (account.resolve(period, bid.reservedNanoUsd())) {
-            enter(account, period);
+    void resolve(int account, long stampMillis, long reservedNanoUsd) {
+        long period = Timeline.periodOf(stampMillis);
+        if (timeline.isOpen(period)) {
+            add(account, period, -reservedNanoUsd);
+        } else {
+            accounts.addToClosedPeriods(account, -reservedNanoUsd);
         }
     }
 
-    /** See {@link LedgerAccount#holdUntilClosing}. A lease that has been silent since an earlier period waits only for that. */
-    void holdUntilClosing(LedgerAccount account, long ended) {
-        long period = Math.min(ended, Timeline.periodOf(account.lease().lease.newestStampMillis()));
-        if (account.holdUntilClosing(period)) {
-            enter(account, period);
+    /**
+     * A period with a longer window than the next takes no more bids. They may yet be reported under later stamps, so
+     * all the money that they can have been made with waits for it, and that much less lapses before. A lease that has
+     * been silent since an earlier period waits only for that.
+     */
+    void holdUntilClosing(int account, long ended) {
+        long period = Math.min(ended, Timeline.periodOf(accounts.lease(account).newestStampMillis));
+        long nanoUsd = accounts.unspentNanoUsd(account);
+        for (int place = 0; place < accounts.periods.count(account); place++) {
+            nanoUsd += accounts.periods.period(account, place) > period ? accounts.periods.nanoUsd(account, place) : 0;
+        }
+        if (nanoUsd > 0) {
+            accounts.addToClosedPeriods(account, -nanoUsd);
+            add(account, period, nanoUsd);
         }
     }
 
@@ -56,31 +68,23 @@ final class Periods {
      * checked against the claims at each closing, and as each period begins, since none closes for a while after the
      * window has grown.
      */
-    void closeDue(boolean closing, boolean periodBegan) {
-        if (closing || periodBegan) {
-            List<LedgerAccount> visited = new ArrayList<>(keeping);
-            visited.addAll(takeDue());
+    void closeDue(boolean reviewsClaims) {
+        if (reviewsClaims) {
+            int[] kept = keeping.toIntArray();
             keeping.clear();
-            for (LedgerAccount account : visited) {
-                account.closePeriods(timeline, claimants.claimedNanoUsd(account));
-                if (account.keepsClaimedMoney()) {
-                    keeping.add(account);
+            for (int account : kept) {
+                if (accounts.keepsClaimedMoney(account)) {
+                    close(account);
                 }
             }
-        } else if (!claimants.any()) {
-            takeDue().forEach(account -> account.closePeriods(timeline, 0));
         }
-    }
-
-    private List<LedgerAccount> takeDue() {
-        List<LedgerAccount> due = new ArrayList<>();
-        long bound = timeline.closesAhead() ? Long.MAX_VALUE : timeline.firstOpenPeriod();
-        accountsByPeriod.headMap(bound).entrySet().removeIf(each -> {
-            boolean closed = !timeline.isOpen(each.getKey());
-            due.addAll(closed ? each.getValue() : List.of());
-            return closed;
-        });
-        return due;
+        if (reviewsClaims || !claimants.any()) {
+            for (long period : accountsByPeriod.keySet().toLongArray()) {
+                if (!timeline.isOpen(period)) {
+                    close(accountsByPeriod.remove(period));
+                }
+            }
+        }
     }
 
     /** For how long the oldest claims have stood, if any money is being kept. */
@@ -89,14 +93,46 @@ final class Periods {
     }
 
     /** Takes an account of a snapshot. */
-    void load(LedgerAccount account) {
-        account.forEachOpenPeriod(period -> enter(account, period));
-        if (account.keepsClaimedMoney()) {
+    void load(int account) {
+        for (int place = 0; place < accounts.periods.count(account); place++) {
+            listed(accounts.periods.period(account, place)).add(account);
+        }
+        if (accounts.keepsClaimedMoney(account)) {
             keeping.add(account);
         }
     }
 
-    private void enter(LedgerAccount account, long period) {
-        accountsByPeriod.computeIfAbsent(period, _ -> new ArrayList<>()).add(account);
+    private void close(IntArrayList due) {
+        for (int from = 0; from < due.size(); from += Accounts.MOST_LOADED) {
+            int to = Math.min(due.size(), from + Accounts.MOST_LOADED);
+            accounts.loadWhole(due.elements(), from, to, true);
+            for (int i = from; i < to; i++) {
+                if (accounts.firstClosed(due.getInt(i), timeline) >= 0) {
+                    close(due.getInt(i));
+                }
+            }
+        }
+    }
+
+    private void close(int account) {
+        accounts.closePeriods(account, timeline, claimants.any() ? claimants.claimedNanoUsd(accounts.id(account)) : 0);
+        if (accounts.keepsClaimedMoney(account)) {
+            keeping.add(account);
+        }
+    }
+
+    private void add(int account, long period, long nanoUsd) {
+        if (accounts.addToPeriod(account, period, nanoUsd)) {
+            listed(period).add(account);
+        }
+    }
+
+    private IntArrayList listed(long period) {
+        IntArrayList listed = accountsByPeriod.get(period);
+        if (listed == null) {
+            listed = new IntArrayList();
+            accountsByPeriod.put(period, listed);
+        }
+        return listed;
     }
 }

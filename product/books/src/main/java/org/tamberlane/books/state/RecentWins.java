@@ -10,7 +10,7 @@ import org.tamberlane.books.BidKey;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.snapshot.Page;
-import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -32,21 +32,21 @@ final class RecentWins extends Page {
     private long forgottenThrough;
 
     @Nullable
-    RecordedWin get(Bid bid) {
-        BidKey key = BidKey.of(bid);
+    RecordedWin get(NoticeFields notice) {
+        BidKey key = BidKey.of(notice);
         Entry entry = oldestFirst.getOrDefault(key, lackingMultiplier.get(key));
         return entry == null ? null : entry.win;
     }
 
-    void put(Bid bid, RecordedWin win, boolean pastHorizon) {
-        remove(bid);
-        add(BidKey.of(bid), new Entry(win, pastHorizon ? ++overdueChanges : 0, bid.stampMillis()));
+    void put(NoticeFields notice, RecordedWin win, boolean pastHorizon) {
+        remove(notice);
+        add(BidKey.of(notice), new Entry(win, pastHorizon ? ++overdueChanges : 0, notice.stampMillis()));
     }
 
-    void remove(Bid bid) {
+    void remove(NoticeFields notice) {
         beforeChange();
-        oldestFirst.remove(BidKey.of(bid));
-        lackingMultiplier.remove(BidKey.of(bid));
+        oldestFirst.remove(BidKey.of(notice));
+        lackingMultiplier.remove(BidKey.of(notice));
     }
 
     /** Past the horizon, the win log tells how a win without a multiplier stands. */

@@ -7,10 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BidKey;
-import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.Result;
@@ -32,6 +31,8 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeCursor;
+import org.tamberlane.escrow.wire.NoticeFields;
 
 /** All of a shard's state. Only {@link #apply} changes it; the rest of the public face is for reading. */
 public final class ShardState {
@@ -57,7 +58,12 @@ public final class ShardState {
     final Leases leases;
     final KeptMoney kept;
     final Outcomes outcomes;
-    private final Prefetch prefetch;
+    private final Lookahead lookahead;
+    private final NoticeCursor cursor = new NoticeCursor();
+
+    /** Holds a notice that the leader asks about. */
+    private final NoticeFields asked = new NoticeFields();
+
     final RecentEdits recentEdits = new RecentEdits(timeline);
     final Epochs epochs = timeline.epochs;
     Stops stops = Stops.NONE;
@@ -67,14 +73,18 @@ public final class ShardState {
         claimants = new Claimants(timeline);
         campaigns = new CampaignTable(timeline, history, claimants);
         edits = new CampaignEdits(campaigns);
-        periods = new Periods(timeline, claimants);
+        periods = new Periods(timeline, claimants, campaigns.accounts);
         leases = new Leases(timeline, campaigns, periods);
         kept = new KeptMoney(timeline, claimants, campaigns);
-        outcomes = new Outcomes(timeline, new Charges(timeline, leases, periods, claimants, kept), claimants);
-        prefetch = new Prefetch(leases, outcomes);
+        outcomes = new Outcomes(
+                timeline,
+                campaigns,
+                new Charges(timeline, campaigns.accounts, leases, periods, claimants, kept),
+                claimants);
+        lookahead = new Lookahead(campaigns, leases, outcomes);
     }
 
-    public Result apply(Command command, Consumer<WinRow> winLog) {
+    public Result apply(Command command, WinSink winLog) {
         return switch (command) {
             case Command.Step step -> {
                 if (step.fromMillis() == timeline.ledgerMillis()) {
@@ -104,15 +114,13 @@ public final class ShardState {
             }
             case Command.Configure configure -> {
                 timeline.configure(
-                        configure.settings(),
-                        leases.all().stream()
-                                .anyMatch(lease -> !lease.accounts().isEmpty()));
+                        configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
                 yield Result.DONE;
             }
             case Command.OpenLease open -> new Result.Answer(open.peer(), leases.add(open.open()));
             case Command.Renew renew -> {
                 renew.renewal().reports().forEach(report -> campaigns.calendar.visitIfDue(report.campaign()));
-                prefetch.reports(renew.renewal().lease(), renew.renewal().reports());
+
                 Message answer = leases.renew(renew.renewal(), renew.allotments(), stops);
                 yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
             }
@@ -167,6 +175,7 @@ public final class ShardState {
                 outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
             }
             timeline.setFormat(format);
+            campaigns.all().forEach(CampaignBook::copyToSums);
             if (leavesFirstFormats) {
                 campaigns.migrateHistory();
                 campaigns.startSharingDays();
@@ -245,7 +254,7 @@ public final class ShardState {
 
     /** Whether only the win log can tell if this notice is a repeat. */
     public boolean needsFinding(Notice notice) {
-        return outcomes.needsFinding(notice);
+        return outcomes.needsFinding(asked.set(notice));
     }
 
     /** Whether logging these could change anything. */
@@ -259,13 +268,13 @@ public final class ShardState {
     }
 
     /** Whether logging this notice now would only get it the receipt {@code SAVED}. No later entry can make it matter. */
-    public boolean isMereRepeat(Notice notice) {
-        return outcomes.isMereRepeat(notice) && epochs.shareCampaignOf(notice.bid());
+    public boolean isMereRepeat(NoticeFields notice) {
+        return outcomes.isMereRepeat(notice) && epochs.shareCampaignOf(notice);
     }
 
     /** Whether this bid's win is surely on record, in a way that no held money could change. */
     public boolean isSettled(Bid bid) {
-        return outcomes.isSettled(bid);
+        return outcomes.isSettled(asked.set(new Notice(Notice.Kind.WIN, bid, 0, 0)));
     }
 
     /** What a search of the win log that begins now puts in {@link Finding#asOf}. */
@@ -289,8 +298,7 @@ public final class ShardState {
     private void advance(long millis) {
         for (long outlasting : timeline.outlastingNext(millis)) {
             leases.all()
-                    .forEach(lease ->
-                            lease.accounts().forEach(account -> periods.holdUntilClosing(account, outlasting)));
+                    .forEach(lease -> lease.rows().forEach(account -> periods.holdUntilClosing(account, outlasting)));
         }
         ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
@@ -300,39 +308,37 @@ public final class ShardState {
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
         boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
-        periods.closeDue(!closings.isEmpty(), periodBegan);
+        periods.closeDue(periodBegan || !closings.isEmpty());
         if (periodBegan || !closings.isEmpty()) {
             kept.closeDue();
         }
         outcomes.forgetOld();
-        if (Timeline.periodOf(timeline.ledgerMillis()) != period) {
+        if (periodBegan) {
             timeline.sources.review();
         }
     }
 
-    private Result settle(Command.Settle settle, Consumer<WinRow> winLog) {
+    private Result settle(Command.Settle settle, WinSink winLog) {
         Notices batch = settle.notices();
         Map<BidKey, Finding> findings = new HashMap<>();
         settle.findings().forEach(finding -> findings.put(finding.bid(), finding));
-        prefetch.notices(batch.notices());
+
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
         long rowsBefore = winCount();
-        for (Notice notice : batch.notices()) {
+        lookahead.start(batch.notices());
+        for (cursor.over(batch.notices()); cursor.next(); ) {
+            lookahead.advance();
             Finding finding = null;
-            if (needsFinding(notice)) {
-                finding = findings.get(BidKey.of(notice.bid()));
+            if (outcomes.needsFinding(cursor)) {
+                finding = findings.get(BidKey.of(cursor));
                 if (finding == null || !canRelyOn(finding)) {
                     return Result.DONE;
                 }
             }
-            receipts.add(outcomes.record(notice, campaignOf(notice.bid()), finding, winLog));
+            receipts.add(outcomes.record(cursor, finding, winLog));
         }
         int repeats = receipts.size() - (int) (winCount() - rowsBefore);
         return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts, repeats));
-    }
-
-    private @Nullable CampaignBook campaignOf(Bid bid) {
-        return epochs.shareCampaignOf(bid) ? campaigns.get(bid.campaign()) : null;
     }
 
     private Result restore(Command.Restore restore) {

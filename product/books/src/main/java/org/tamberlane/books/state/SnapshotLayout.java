@@ -42,6 +42,7 @@ public final class SnapshotLayout {
                     .number(state.outcomes.correctable.addPagesTo(pages))
                     .number(state.kept.addPagesTo(pages));
         }
+        state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
 
@@ -63,13 +64,16 @@ public final class SnapshotLayout {
         state.epochs.readRestores(header);
         List<CampaignBook> books = new ArrayList<>();
         for (int left = header.index(); left > 0; left--) {
-            CampaignBook book = CampaignBook.read(snapshot.next(), state.timeline, state.campaigns.zones, state.leases);
+            CampaignBook book = CampaignBook.read(
+                    snapshot.next(), state.timeline, state.campaigns.zones, state.campaigns.accounts, state.leases);
             if (keepPages) {
-                book.accounts.forEach(state.leases::load);
                 books.add(book);
+            } else {
+                book.accounts.forEach(state.campaigns.accounts::discard);
             }
         }
         state.campaigns.load(books);
+        books.forEach(book -> book.accounts.clone().forEach(state.leases::load));
         state.outcomes.won.read(snapshot, header.index(), keepPages);
         state.outcomes.lost.read(snapshot, header.index(), keepPages);
         if (header.more()) {

@@ -7,6 +7,7 @@ import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
 
 class RecentWinsTest {
     @Test
@@ -22,8 +23,9 @@ class RecentWinsTest {
         assertThat(recent.get(bid(2))).isEqualTo(win(Notice.Kind.WIN_WITHOUT_MULTIPLIER));
     }
 
-    private static Bid bid(int number) {
-        return new Bid(0, 0, 1, 0, 1, 0, number, 0, 40, 40_000_000, 0, "default", "creative", "request", "1");
+    private static NoticeFields bid(int number) {
+        var bid = new Bid(0, 0, 1, 0, 1, 0, number, 0, 40, 40_000_000, 0, "default", "creative", "request", "1");
+        return new NoticeFields().set(new Notice(Notice.Kind.WIN, bid, 0, 0));
     }
 
     private static RecordedWin win(Notice.Kind basis) {

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
@@ -164,6 +165,11 @@ public class NoticeFields {
 
     public final long lease() {
         return numbers[LEASE];
+    }
+
+    /** See {@link Bid#brokerLease}. */
+    public final long brokerLease() {
+        return Terms.brokerLease(lease());
     }
 
     public final long number() {

@@ -31,12 +31,27 @@ public final class NoticeRun {
     private final IdRun requestIds = new IdRun();
     private final NoticeFields own = new NoticeFields();
     private final long[] written = new long[NUMBERS];
-    private final int writtenNumbers;
+
+    /** A bit for each number that it leaves out, and that a reader therefore takes as zero. */
+    private final int omitted;
+
     private boolean restarts;
 
     /** It writes each bid's source only if asked to, since a reader older than {@link Format#SOURCES} would refuse it. */
     public NoticeRun(boolean withSources) {
-        writtenNumbers = withSources ? NUMBERS : NoticeFields.SOURCE;
+        this(withSources ? 0 : 1 << NoticeFields.SOURCE);
+    }
+
+    private NoticeRun(int omitted) {
+        this.omitted = omitted;
+    }
+
+    /** One that writes neither sources nor custody. */
+    public static NoticeRun ofWinRows() {
+        return new NoticeRun(1 << NoticeFields.SOURCE
+                | 1 << NoticeFields.TAKER
+                | 1 << NoticeFields.TAKEN_STAMP
+                | 1 << NoticeFields.FORWARDED);
     }
 
     /** Makes the next notice that is written the first of a run, for a reader of {@link Format#JOINED_RUNS}. */
@@ -52,10 +67,11 @@ public final class NoticeRun {
     public void write(WireWriter out, NoticeFields notice) {
         long[] numbers = notice.numbers;
         int changed = 0;
-        for (int field = 0; field < writtenNumbers; field++) {
+        for (int field = 0; field < NUMBERS; field++) {
             long step = numbers[field] - written[field];
             changed |= (int) ((step | -step) >>> (Long.SIZE - 1)) << field;
         }
+        changed &= ~omitted;
         out.number(restarts ? changed | RESTART : changed);
         restarts = false;
         for (int rest = changed; rest != 0; rest &= rest - 1) {

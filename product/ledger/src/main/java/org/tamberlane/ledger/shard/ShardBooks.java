@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -124,11 +123,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         awaitWhole();
         lock.lock();
         try {
-            List<WinRow> wins = new ArrayList<>();
-            List<Result> results = books.applyLogged(entry, wins::add);
+            var wins = new WinRows();
+            List<Result> results = books.applyLogged(entry, wins);
             history.flush();
             if (!wins.isEmpty()) {
-                WinRows.write(rows, wins, books.state().timeline().format());
+                wins.writeTo(rows, books.state().timeline().format());
                 winLog.append(books.state().timeline().reachedWallMillis(), rows.toBytes());
                 rows.clear();
             }

@@ -22,6 +22,7 @@ import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
@@ -91,7 +92,12 @@ class WinFinderTest {
     private void append(Bid bid, int hour) throws IOException {
         var notice = new Notice(Notice.Kind.WIN, bid, 1, 0);
         var out = new WireWriter();
-        var row = new WinRow("c", notice, RecordedWin.of(notice, 0, 1, WinRow.Timing.IN_WINDOW), null, hour * HOUR);
+        var row = new WinRow(
+                "c",
+                notice,
+                RecordedWin.of(new NoticeFields().set(notice), 0, 1, WinRow.Timing.IN_WINDOW),
+                null,
+                hour * HOUR);
         WinRows.write(out, List.of(row), Format.NEWEST);
         log.append(hour * HOUR, out.toBytes());
     }

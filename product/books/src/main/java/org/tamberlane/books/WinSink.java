@@ -1,0 +1,15 @@
+package org.tamberlane.books;
+
+import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.wire.NoticeFields;
+
+/** Takes the rows of the win log as the books make them. */
+@FunctionalInterface
+public interface WinSink {
+    void add(WinRow row);
+
+    /** Takes a win's first row. The notice is valid only during the call. */
+    default void add(String campaign, NoticeFields notice, RecordedWin win, long ledgerMillis) {
+        add(new WinRow(campaign, notice.notice().in(Custody.NONE), win, null, ledgerMillis));
+    }
+}
