@@ -37,6 +37,8 @@
     <module>lab/promise-check</module>
   </modules>
   <properties>
+    <!-- JDK modules that a Maven module needs beyond the default ones. -->
+    <java.modules>java.base</java.modules>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -143,6 +145,11 @@
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.1</version>
+          <configuration>
+            <compilerArgs>
+              <arg>--add-modules=${java.modules}</arg>
+            </compilerArgs>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>org.apache.maven.plugins</groupId>
@@ -154,7 +161,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+            <argLine>--add-modules=${java.modules} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           </configuration>
         </plugin>
       </plugins>
@@ -202,7 +209,8 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs>
-                    <arg>-Xlint:all,-processing,-serial,-classfile,-restricted,-try,-path</arg>
+                    <arg>-Xlint:all,-processing,-serial,-classfile,-restricted,-try,-path,-incubating</arg>
+                    <arg>--add-modules=${java.modules}</arg>
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
@@ -215,7 +223,8 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs>
-                    <arg>-Xlint:all,-processing,-serial,-classfile,-restricted,-try,-path</arg>
+                    <arg>-Xlint:all,-processing,-serial,-classfile,-restricted,-try,-path,-incubating</arg>
+                    <arg>--add-modules=${java.modules}</arg>
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>

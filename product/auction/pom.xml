@@ -36,4 +36,8 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <properties>
+    <java.modules>jdk.incubator.vector</java.modules>
+  </properties>
 </project>

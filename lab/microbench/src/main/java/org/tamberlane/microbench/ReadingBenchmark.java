@@ -23,7 +23,7 @@ import org.tamberlane.auction.request.RequestReader;
 @Measurement(iterations = 5, time = 1)
 @Fork(
         value = 1,
-        jvmArgs = {"-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"})
+        jvmArgs = {"--add-modules=jdk.incubator.vector", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"})
 public class ReadingBenchmark {
     private static final long SEED = 7;
     private static final int REQUESTS = 1 << 12;
@@ -43,7 +43,7 @@ public class ReadingBenchmark {
     @Benchmark
     public int read() {
         byte[] body = bodies[turn++ & (REQUESTS - 1)];
-        reader.read(body, 0, body.length, 0);
+        reader.read(body, 0, body.length);
         return reader.request().tmaxMillis;
     }
 }

@@ -56,14 +56,9 @@ public final class Auctioneer {
 
     /** Reads a body, and keeps no reference to it. False if it is malformed or past a limit: see {@link #problem}. */
     public boolean read(byte[] body, int offset, int length) {
-        return read(body, offset, length, 0);
-    }
-
-    /** Quicker where several exchanges send requests, if {@code sender} is a number that tells them apart. */
-    public boolean read(byte[] body, int offset, int length, int sender) {
         requestIsValid = false;
         try {
-            reader.read(body, offset, length, sender);
+            reader.read(body, offset, length);
             requestIsValid = true;
         } catch (MalformedRequest e) {
             problem = Objects.requireNonNull(e.getMessage());

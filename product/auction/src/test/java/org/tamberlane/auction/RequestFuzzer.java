@@ -5,7 +5,7 @@ import static org.tamberlane.auction.Market.BANNER;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.Set;
-import org.tamberlane.auction.json.CursorComparison;
+import org.tamberlane.auction.json.JacksonComparison;
 
 /**
  * A Jazzer target for request bodies. Any bytes must give a 400, a no-bid, or a well-formed response that repeats the
@@ -33,7 +33,7 @@ public final class RequestFuzzer {
 
     /** Returns the answer. */
     static String check(byte[] body) {
-        boolean isJson = CursorComparison.check(body);
+        boolean isJson = JacksonComparison.check(body);
         MARKET.asked.clear();
         MARKET.askedCpmNanoUsd.clear();
         MARKET.reservedNanoUsd.clear();
@@ -56,7 +56,7 @@ public final class RequestFuzzer {
     private static void checkResponse(byte[] body, JsonNode response) {
         JsonNode bids = response.at("/seatbid/0/bid");
         require(bids.size() == MARKET.reservedNanoUsd.size(), "bids and reservations differ in number");
-        Set<String> texts = new HashSet<>(CursorComparison.scalars(body));
+        Set<String> texts = new HashSet<>(JacksonComparison.scalars(body));
         require(texts.contains(response.get("id").asText()), "the response's id is not from the request");
         Set<String> impIds = new HashSet<>();
         for (int i = 0; i < bids.size(); i++) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.json.CursorComparison;
+import org.tamberlane.auction.json.JacksonComparison;
 import org.tamberlane.auction.json.Decimals;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.request.Limits;
@@ -138,12 +138,12 @@ class RequestReadingTest {
     }
 
     @Test
-    void theCursorAgreesWithJacksonOnEveryByteAtEveryPlaceInAString() {
+    void theReaderAgreesWithJacksonOnEveryByteAtEveryPlaceInAString() {
         for (int b = 0; b < 256; b++) {
             for (int place = 0; place < 17; place++) {
-                byte[] document = "[\"zzzzzzzzzzzzzzzzz\"]".getBytes(UTF_8);
-                document[2 + place] = (byte) b;
-                assertThat(CursorComparison.check(document)).isEqualTo(b >= ' ' && b != '"' && b != '\\');
+                byte[] document = "{\"id\":\"zzzzzzzzzzzzzzzzz\"}".getBytes(UTF_8);
+                document[7 + place] = (byte) b;
+                assertThat(JacksonComparison.check(document)).isEqualTo(b >= ' ' && b != '"' && b != '\\');
             }
         }
     }

@@ -1,45 +1,60 @@
 package org.tamberlane.auction.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HexFormat;
 
-/** Decodes the escapes in JSON strings, into a buffer that it reuses. */
+/** Checks and decodes the escapes in JSON strings, into a buffer that it reuses. */
 final class Escapes {
     private static final String ESCAPED = "\"\\/bfnrt";
     private static final String MEANT = "\"\\/\b\f\n\r\t";
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
+    /** By the byte after the backslash, or 0. */
+    private static final byte[] MEANINGS = new byte[256];
+
     /** Stands for half of a surrogate pair, which has no UTF-8. */
     private static final byte INVALID_UTF8 = (byte) 0xff;
 
-    private byte[] decoded = new byte[256];
-
-    /** The length of the escape that starts at this backslash, or 0 if it is not a valid one. */
-    static int length(byte[] bytes, int backslash, int end) {
-        if (backslash + UNICODE_ESCAPE_BYTES <= end && bytes[backslash + 1] == 'u') {
-            for (int i = backslash + 2; i < backslash + UNICODE_ESCAPE_BYTES; i++) {
-                if (!HexFormat.isHexDigit(bytes[i])) {
-                    return 0;
-                }
-            }
-            return UNICODE_ESCAPE_BYTES;
+    static {
+        for (int i = 0; i < ESCAPED.length(); i++) {
+            MEANINGS[ESCAPED.charAt(i)] = (byte) MEANT.charAt(i);
         }
-        return backslash + 1 < end && ESCAPED.indexOf(bytes[backslash + 1]) >= 0 ? 2 : 0;
     }
 
-    /** Decodes the inside of a string whose escapes are known to be valid. */
-    Text decode(byte[] bytes, int from, int to, Text result) {
-        if (decoded.length < to - from) {
-            decoded = new byte[2 * (to - from)];
+    private byte[] decoded = {};
+
+    static boolean isValid(byte[] bytes, int backslash, int end) {
+        if (bytes[backslash + 1] != 'u') {
+            return backslash + 1 < end && MEANINGS[bytes[backslash + 1] & 0xff] != 0;
         }
+        long word = Words.whole(bytes, backslash + 2);
+        long hexDigits = Words.between(word, '0', '9') | Words.between(word | 0x20 * Words.EACH_BYTE, 'a', 'f');
+        return backslash + UNICODE_ESCAPE_BYTES <= end && (int) hexDigits == (int) Words.HIGH_BITS;
+    }
+
+    /** For a valid escape with four digits. */
+    static boolean mayBeLetter(byte[] bytes, int backslash) {
+        return bytes[backslash + 2] == '0' && bytes[backslash + 3] == '0' && (bytes[backslash + 4] | 3) == '7';
+    }
+
+    /** Decodes the inside of a string whose escapes are known to be valid. The result is padded as a document must be. */
+    Text decode(byte[] bytes, int from, int to, Text result) {
+        if (decoded.length < to - from + Sweeps.BLOCK) {
+            decoded = new byte[2 * (to - from + Sweeps.BLOCK)];
+        }
+        byte[] out = decoded;
         int length = 0;
         int at = from;
         while (at < to) {
-            if (bytes[at] != '\\') {
-                decoded[length++] = bytes[at++];
-            } else if (bytes[at + 1] != 'u') {
-                decoded[length++] = (byte) MEANT.charAt(ESCAPED.indexOf(bytes[at + 1]));
+            long word = Words.whole(bytes, at);
+            Words.put(out, length, word);
+            int plain = Math.min(Long.numberOfTrailingZeros(Words.firstOf(word, '\\')) >>> 3, to - at);
+            at += plain;
+            length += plain;
+            if (plain == Long.BYTES || at == to) {
+                continue;
+            }
+            if (bytes[at + 1] != 'u') {
+                out[length++] = MEANINGS[bytes[at + 1] & 0xff];
                 at += 2;
             } else {
                 char unit = unit(bytes, at);
@@ -52,7 +67,7 @@ final class Escapes {
                 at += paired ? UNICODE_ESCAPE_BYTES : 0;
             }
         }
-        return result.view(decoded, 0, length);
+        return result.view(out, 0, length);
     }
 
     private static char unit(byte[] bytes, int backslash) {
@@ -63,13 +78,17 @@ final class Escapes {
         return (char) unit;
     }
 
+    /** As UTF-8, since the JDK's encoders can't write into an array without making garbage. */
     private int append(int codePoint, int length) {
         if (codePoint < 0x80 || Character.getType(codePoint) == Character.SURROGATE) {
             decoded[length] = codePoint < 0x80 ? (byte) codePoint : INVALID_UTF8;
             return length + 1;
         }
-        byte[] utf8 = Character.toString(codePoint).getBytes(UTF_8);
-        System.arraycopy(utf8, 0, decoded, length, utf8.length);
-        return length + utf8.length;
+        int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+        decoded[length] = (byte) (0xff80 >> following | codePoint >> 6 * following);
+        for (int i = 1; i <= following; i++) {
+            decoded[length + i] = (byte) (0x80 | (codePoint >> 6 * (following - i) & 0x3f));
+        }
+        return length + 1 + following;
     }
 }

@@ -1,126 +1,123 @@
 package org.tamberlane.auction.json;
 
-import java.util.Locale;
+/**
+ * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0, with no
+ * gap, because a switch on an enum takes three more dependent loads for each field that is read.
+ */
+public final class Field {
+    public static final int NONE = -1;
 
-/** Every JSON field name that some request reader acts on. The rest are skipped unseen. The tape has room for 128. */
-public enum Field {
-    ACAT,
-    API,
-    APP,
-    ASSETS,
-    AT,
-    ATTS,
-    AUDIO,
-    BADV,
-    BANNER,
-    BAPP,
-    BATTR,
-    BCAT,
-    BIDFLOOR,
-    BIDFLOORCUR,
-    BSEAT,
-    BTYPE,
-    BUNDLE,
-    CAT,
-    CATTAX,
-    CITY,
-    CONSENT,
-    CONTENT,
-    COPPA,
-    COUNTRY,
-    CUR,
-    DATA,
-    DEALS,
-    DELIVERY,
-    DEVICE,
-    DEVICETYPE,
-    DISPLAYTIME,
-    DNT,
-    DOMAIN,
-    DOOH,
-    DSA,
-    DSAREQUIRED,
-    DT,
-    DURFLOORS,
-    EVENT,
-    EVENTTRACKERS,
-    EXP,
-    EXPDIR,
-    EXT,
-    FORMAT,
-    GDPR,
-    GENRES,
-    GEO,
-    GPC,
-    GPP,
-    GPP_SID,
-    GTAX,
-    H,
-    HMIN,
-    HRATIO,
-    ID,
-    IMG,
-    IMP,
-    IMPMULTIPLY,
-    IMPSPERSECOND,
-    IMPSPERSPOT,
-    LEN,
-    LINEARITY,
-    LMT,
-    MAXBITRATE,
-    MAXDUR,
-    MAXDURATION,
-    METHODS,
-    MIMES,
-    MINBITRATE,
-    MINCPMPERSEC,
-    MINDUR,
-    MINDURATION,
-    MULTIPLIER,
-    NAME,
-    NATIVE,
-    OS,
-    PAGE,
-    PAGECAT,
-    PMP,
-    PODDUR,
-    PRIVATE_AUCTION,
-    PROTOCOL,
-    PROTOCOLS,
-    QTY,
-    REGION,
-    REGS,
-    REQUEST,
-    REQUEST_NATIVE,
-    REQUIRED,
-    RQDDURS,
-    SECTIONCAT,
-    SECURE,
-    SEGMENT,
-    SEGTAX,
-    SITE,
-    SKIP,
-    TEST,
-    TITLE,
-    TMAX,
-    TOTALAUD,
-    TYPE,
-    USER,
-    US_PRIVACY,
-    VIDEO,
-    W,
-    WADOMAIN,
-    WLANG,
-    WLANGB,
-    WMIN,
-    WRATIO,
-    WSEAT;
+    public static final int ACAT = 0;
+    public static final int API = 1;
+    public static final int APP = 2;
+    public static final int ASSETS = 3;
+    public static final int AT = 4;
+    public static final int ATTS = 5;
+    public static final int AUDIO = 6;
+    public static final int BADV = 7;
+    public static final int BANNER = 8;
+    public static final int BAPP = 9;
+    public static final int BATTR = 10;
+    public static final int BCAT = 11;
+    public static final int BIDFLOOR = 12;
+    public static final int BIDFLOORCUR = 13;
+    public static final int BSEAT = 14;
+    public static final int BTYPE = 15;
+    public static final int BUNDLE = 16;
+    public static final int CAT = 17;
+    public static final int CATTAX = 18;
+    public static final int CITY = 19;
+    public static final int CONSENT = 20;
+    public static final int CONTENT = 21;
+    public static final int COPPA = 22;
+    public static final int COUNTRY = 23;
+    public static final int CUR = 24;
+    public static final int DATA = 25;
+    public static final int DEALS = 26;
+    public static final int DELIVERY = 27;
+    public static final int DEVICE = 28;
+    public static final int DEVICETYPE = 29;
+    public static final int DISPLAYTIME = 30;
+    public static final int DNT = 31;
+    public static final int DOMAIN = 32;
+    public static final int DOOH = 33;
+    public static final int DSA = 34;
+    public static final int DSAREQUIRED = 35;
+    public static final int DT = 36;
+    public static final int DURFLOORS = 37;
+    public static final int EVENT = 38;
+    public static final int EVENTTRACKERS = 39;
+    public static final int EXP = 40;
+    public static final int EXPDIR = 41;
+    public static final int EXT = 42;
+    public static final int FORMAT = 43;
+    public static final int GDPR = 44;
+    public static final int GENRES = 45;
+    public static final int GEO = 46;
+    public static final int GPC = 47;
+    public static final int GPP = 48;
+    public static final int GPP_SID = 49;
+    public static final int GTAX = 50;
+    public static final int H = 51;
+    public static final int HMIN = 52;
+    public static final int HRATIO = 53;
+    public static final int ID = 54;
+    public static final int IMG = 55;
+    public static final int IMP = 56;
+    public static final int IMPMULTIPLY = 57;
+    public static final int IMPSPERSECOND = 58;
+    public static final int IMPSPERSPOT = 59;
+    public static final int LEN = 60;
+    public static final int LINEARITY = 61;
+    public static final int LMT = 62;
+    public static final int MAXBITRATE = 63;
+    public static final int MAXDUR = 64;
+    public static final int MAXDURATION = 65;
+    public static final int METHODS = 66;
+    public static final int MIMES = 67;
+    public static final int MINBITRATE = 68;
+    public static final int MINCPMPERSEC = 69;
+    public static final int MINDUR = 70;
+    public static final int MINDURATION = 71;
+    public static final int MULTIPLIER = 72;
+    public static final int NAME = 73;
+    public static final int NATIVE = 74;
+    public static final int OS = 75;
+    public static final int PAGE = 76;
+    public static final int PAGECAT = 77;
+    public static final int PMP = 78;
+    public static final int PODDUR = 79;
+    public static final int PRIVATE_AUCTION = 80;
+    public static final int PROTOCOL = 81;
+    public static final int PROTOCOLS = 82;
+    public static final int QTY = 83;
+    public static final int REGION = 84;
+    public static final int REGS = 85;
+    public static final int REQUEST = 86;
+    public static final int REQUEST_NATIVE = 87;
+    public static final int REQUIRED = 88;
+    public static final int RQDDURS = 89;
+    public static final int SECTIONCAT = 90;
+    public static final int SECURE = 91;
+    public static final int SEGMENT = 92;
+    public static final int SEGTAX = 93;
+    public static final int SITE = 94;
+    public static final int SKIP = 95;
+    public static final int TEST = 96;
+    public static final int TITLE = 97;
+    public static final int TMAX = 98;
+    public static final int TOTALAUD = 99;
+    public static final int TYPE = 100;
+    public static final int USER = 101;
+    public static final int US_PRIVACY = 102;
+    public static final int VIDEO = 103;
+    public static final int W = 104;
+    public static final int WADOMAIN = 105;
+    public static final int WLANG = 106;
+    public static final int WLANGB = 107;
+    public static final int WMIN = 108;
+    public static final int WRATIO = 109;
+    public static final int WSEAT = 110;
 
-    public String jsonName() {
-        return switch (name()) {
-            case "IMPSPERSECOND" -> "impsPerSecond";
-            case "IMPSPERSPOT" -> "impsPerSpot";
-            default -> name().toLowerCase(Locale.ROOT);
-        };
-    }
+    private Field() {}
 }

@@ -1,87 +1,85 @@
 package org.tamberlane.auction.json;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
-/** Finds a {@link Field} by its name without a branch, through a perfect hash of the name's two words. */
+/** Finds a {@link Field} by its name, through a perfect hash of the name's length and first bytes. */
 final class FieldNames {
-    static final int UNKNOWN = -1;
-
-    /** The second word's last byte holds the length. */
-    private static final int LONGEST = 2 * Long.BYTES - 1;
-
     private static final int SLOT_BITS = 11;
 
-    /** Two for each length up to one past the longest. */
-    private static final long[] MASKS = masks();
+    /** By number. */
+    static final Map<Integer, String> NAMES = Arrays.stream(Field.class.getFields())
+            .filter(constant -> numberOf(constant) != Field.NONE)
+            .collect(toMap(FieldNames::numberOf, constant -> jsonName(constant.getName())));
 
-    /** Two for each field. */
-    private static final long[] WORDS = words();
+    /** For each field: its name's {@link #head}, and its last eight bytes if it has as many. */
+    private static final long[] HEADS = new long[256];
 
+    private static final long[] TAILS = new long[256];
     private static final byte[] FIELD_BY_SLOT = new byte[1 << SLOT_BITS];
-    private static final long MULTIPLIER = fillSlots();
+    private static final long MULTIPLIER = fill();
 
     private FieldNames() {}
 
-    /** The ordinal of the field with this name, or {@link #UNKNOWN}. The array must have 16 bytes from its start. */
+    /** The array must have eight bytes from the name's start. */
     static int find(byte[] bytes, int from, int length) {
-        int cut = Math.min(length, LONGEST + 1);
-        long first = firstWord(bytes, from, cut);
-        long second = secondWord(bytes, from, cut);
-        int field = FIELD_BY_SLOT[slot(first, second, MULTIPLIER)] & 0xff;
-        long difference = (WORDS[2 * field] ^ first) | (WORDS[2 * field + 1] ^ second);
-        return field | (int) ((difference | -difference) >> 63);
-    }
-
-    private static long firstWord(byte[] bytes, int from, int length) {
-        return Words.whole(bytes, from) & MASKS[2 * length];
-    }
-
-    private static long secondWord(byte[] bytes, int from, int length) {
-        return (Words.whole(bytes, from + Long.BYTES) & MASKS[2 * length + 1]) | (long) length << 56;
-    }
-
-    private static int slot(long first, long second, long multiplier) {
-        return (int) (((first + second) * multiplier) >>> (Long.SIZE - SLOT_BITS));
-    }
-
-    private static long[] masks() {
-        long[] masks = new long[2 * (LONGEST + 2)];
-        for (int length = 0; length <= LONGEST; length++) {
-            for (int i = 0; i < length; i++) {
-                masks[2 * length + i / Long.BYTES] |= 0xffL << (Byte.SIZE * (i % Long.BYTES));
-            }
+        long head = head(bytes, from, length);
+        int field = FIELD_BY_SLOT[slot(head, MULTIPLIER)] & 0xff;
+        if (HEADS[field] != head) {
+            return Field.NONE;
         }
-        return masks;
+        return length < Long.BYTES || (length < 2 * Long.BYTES && TAILS[field] == Words.whole(bytes, from + length - Long.BYTES)) ? field : Field.NONE;
     }
 
-    private static long[] words() {
-        return Stream.of(Field.values())
-                .map(Field::jsonName)
-                .flatMap(name -> {
-                    if (name.length() > LONGEST) {
-                        throw new IllegalStateException(name + " is longer than " + LONGEST + " characters");
-                    }
-                    byte[] bytes = Arrays.copyOf(name.getBytes(US_ASCII), 2 * Long.BYTES);
-                    return Stream.of(firstWord(bytes, 0, name.length()), secondWord(bytes, 0, name.length()));
-                })
-                .mapToLong(Long::longValue)
-                .toArray();
+    /** The first seven bytes, with the length in the place of the eighth. */
+    private static long head(byte[] bytes, int from, int length) {
+        return (Words.whole(bytes, from) & (1L << Byte.SIZE * Math.min(length, 7)) - 1) | (long) length << 56;
+    }
+
+    private static int slot(long head, long multiplier) {
+        return (int) (head * multiplier >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    private static int numberOf(java.lang.reflect.Field constant) {
+        try {
+            return constant.getInt(null);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("the constants are public", e);
+        }
+    }
+
+    private static String jsonName(String constant) {
+        return switch (constant) {
+            case "IMPSPERSECOND" -> "impsPerSecond";
+            case "IMPSPERSPOT" -> "impsPerSpot";
+            default -> constant.toLowerCase(Locale.ROOT);
+        };
     }
 
     /** Draws multipliers until one gives each field a slot of its own, which takes a few dozen. */
-    private static long fillSlots() {
-        var random = new SplittableRandom(1);
-        while (true) {
+    private static long fill() {
+        for (int field = 0; field < NAMES.size(); field++) {
+            byte[] name = Objects.requireNonNull(NAMES.get(field)).getBytes(US_ASCII);
+            int length = name.length;
+            HEADS[field] = head(Arrays.copyOf(name, Long.BYTES), 0, length);
+            TAILS[field] = length < Long.BYTES ? 0 : Words.whole(name, length - Long.BYTES);
+            if (length >= 2 * Long.BYTES) {
+                throw new IllegalStateException("a field's name is too long for its head and tail");
+            }
+        }
+        for (var random = new SplittableRandom(1); ; ) {
             long multiplier = random.nextLong();
             Arrays.fill(FIELD_BY_SLOT, (byte) 0);
             boolean perfect = true;
             // The first field goes last, since an empty slot looks as if it held that one.
-            for (int field = WORDS.length / 2 - 1; field >= 0 && perfect; field--) {
-                int slot = slot(WORDS[2 * field], WORDS[2 * field + 1], multiplier);
+            for (int field = NAMES.size() - 1; field >= 0 && perfect; field--) {
+                int slot = slot(HEADS[field], multiplier);
                 perfect = FIELD_BY_SLOT[slot] == 0;
                 FIELD_BY_SLOT[slot] = (byte) field;
             }

@@ -1,9 +1,7 @@
 package org.tamberlane.auction.json;
 
-import org.jspecify.annotations.Nullable;
-
 /**
- * Reads values as exchanges really write them: null or "" is absent, a number may be quoted, a flag may be a boolean,
+ * Walks the known fields of one JSON object, and reads values as exchanges really write them: null or "" is absent, a number may be quoted, a flag may be a boolean,
  * and a lone value is a list of one. A value that still makes no sense is skipped and raises a doubt, and the caller
  * decides whether that matters.
  */
@@ -11,40 +9,108 @@ public final class JsonValues {
     /** Stands for a value that is neither true nor false. */
     public static final int OTHER = 2;
 
+    /** A document is read in place if its array has this many bytes after it, and otherwise from a copy. */
+    public static final int PADDING_BYTES = Sweeps.BLOCK;
+
     private static final Text ABSENT = new Text();
+    private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
     // States of a list being read, two bits each in openLists, innermost lowest.
     private static final int IN_ARRAY = 0;
     private static final int BEFORE_LONE_VALUE = 1;
     private static final int AFTER_LONE_VALUE = 2;
 
-    private final JsonCursor cursor = new JsonCursor(Phrasebook.USUAL_BURST);
+    private final Outline outline;
+    private final Grammar grammar;
+    private final Escapes escapes = new Escapes();
+    private final Text text = new Text();
+    private final Text literal = new Text();
+    private byte[] copy = {};
+
+    /** The mark at which the next value starts, or the one that follows the last value. */
+    private int at;
+
+    /** No backslash lies between the last text that was read and this index of the bytes. */
+    private int plainUntil;
+
     private long openLists;
     private boolean doubt;
 
     public final Effort effort;
 
     public JsonValues(Effort effort) {
-        this.effort = effort;
+        this(effort, Sweeps.best());
     }
 
-    /** Returns false if the document does not start as an object, and throws {@link MalformedRequest} if it is broken. */
-    public boolean openObject(byte[] bytes, int offset, int length, int sender) {
+    JsonValues(Effort effort, Sweeps sweeps) {
+        this.effort = effort;
+        outline = new Outline(sweeps);
+        grammar = new Grammar(outline, sweeps);
+    }
+
+    /**
+     * Checks the syntax of a whole document, whose bytes must then stay as they are. Returns false if it does not start as
+     * an object, and throws {@link MalformedRequest} if it is broken.
+     */
+    public boolean openObject(byte[] bytes, int offset, int length) {
+        if (bytes.length - offset - length < PADDING_BYTES) {
+            if (copy.length < length + PADDING_BYTES) {
+                copy = new byte[2 * Integer.highestOneBit(length + PADDING_BYTES)];
+            }
+            System.arraycopy(bytes, offset, copy, 0, length);
+            return openObject(copy, 0, length);
+        }
+        boolean marked = length >= 3 && Words.part(bytes, offset, 3) == BYTE_ORDER_MARK;
+        outline.draw(bytes, offset, marked ? offset + 3 : offset, offset + length);
+        at = Outline.FIRST;
+        plainUntil = 0;
         openLists = 0;
         doubt = false;
-        return cursor.openObject(bytes, offset, length, sender);
+        if (!atObject()) {
+            return false;
+        }
+        grammar.check();
+        return true;
     }
 
+    /** Strings, numbers and booleans are all scalars, since exchanges send one in place of another. */
     public boolean atScalar() {
-        return cursor.shape() == Tape.SCALAR;
+        int mark = outline.marks[at];
+        return (mark | Sweeps.BRACE_BIT) != '{' && mark != 'n';
     }
 
     public boolean atObject() {
-        return cursor.shape() == Tape.OBJECT;
+        return outline.marks[at] == '{';
+    }
+
+    boolean atArray() {
+        return outline.marks[at] == '[';
     }
 
     public void skip() {
-        cursor.skip();
+        at = after(at, outline.marks[at]);
+    }
+
+    private int after(int value, int mark) {
+        if (mark == '"') {
+            return value + 2;
+        }
+        return (mark | Sweeps.BRACE_BIT) == '{' ? grammar.afterContainer(value) : grammar.afterLiteral(value);
+    }
+
+    /** Of the value ahead, for {@link #returnTo}. */
+    public int position() {
+        return at;
+    }
+
+    public void returnTo(int position) {
+        at = position;
+        plainUntil = 0;
+    }
+
+    /** The bytes of the document between an earlier position and this one. */
+    public int bytesSince(int position) {
+        return outline.places[at] - outline.places[position];
     }
 
     public void raiseDoubt() {
@@ -65,83 +131,115 @@ public final class JsonValues {
         return understood;
     }
 
-    /** Enters an object and moves to its first field. Null if it has none, or is no object. */
-    public @Nullable Field firstField() {
-        if (atObject()) {
-            cursor.enter();
+    /** Enters an object and moves to its first field. {@link Field#NONE} if it has none, or is no object. */
+    public int firstField() {
+        int mark = outline.marks[at];
+        if (mark == '{') {
             return nextField();
         }
-        if (cursor.shape() == Tape.ARRAY) {
-            cursor.enter(); // PHP writes an empty object as []
-            while (cursor.nextElement()) {
-                doubt = true;
-                cursor.skip();
-            }
-        } else if (atScalar()) {
-            doubt |= !cursor.scalar().isEmpty();
-        } else {
-            doubt = true;
-            cursor.skip();
-        }
-        return null;
+        // PHP writes an empty object as [].
+        boolean empty = mark == '[' ? outline.marks[at + 1] == ']' : mark == '"' && outline.places[at] + 1 == outline.places[at + 1];
+        doubt |= !empty;
+        skip();
+        return Field.NONE;
     }
 
     /** As {@link #firstField}, for a value such as an {@code ext} that may be anything: it raises no doubt. */
-    public @Nullable Field firstFieldIfObject() {
+    public int firstFieldIfObject() {
         if (atObject()) {
-            return firstField();
+            return nextField();
         }
-        cursor.skip();
-        return null;
+        skip();
+        return Field.NONE;
     }
 
-    public @Nullable Field nextField() {
+    /** Moves to the value of the next known field, which the caller must then read or skip, or leaves the object. */
+    public int nextField() {
         effort.spend(1);
-        Field field = cursor.nextField();
-        while (field != null && cursor.shape() == Tape.NULL) {
-            cursor.skip();
-            field = cursor.nextField();
+        byte[] marks = outline.marks;
+        int[] places = outline.places;
+        int mark = at;
+        // A field is a brace or a comma, two quotes, a colon and a value.
+        while (marks[mark + 1] == '"') {
+            int from = places[mark + 1] + 1;
+            int to = places[mark + 2];
+            int field = FieldNames.find(outline.bytes, from, to - from);
+            if (field == Field.NONE && outline.escapesLetters) {
+                Text name = escapes.decode(outline.bytes, from, to, text);
+                field = FieldNames.find(name.bytes(), 0, name.length());
+            }
+            mark += 4;
+            int first = marks[mark];
+            if (field != Field.NONE && first != 'n') {
+                at = mark;
+                return field;
+            }
+            mark = after(mark, first);
         }
-        return field;
+        at = marks[mark] == '{' ? mark + 2 : mark + 1;
+        return Field.NONE;
     }
 
     /** Starts a list, and moves to its first item if it has one. */
     public boolean firstItem() {
-        boolean isArray = cursor.shape() == Tape.ARRAY;
-        if (isArray) {
-            cursor.enter();
-        }
-        openLists = openLists << 2 | (isArray ? IN_ARRAY : BEFORE_LONE_VALUE);
+        openLists = openLists << 2 | (atArray() ? IN_ARRAY : BEFORE_LONE_VALUE);
         return nextItem();
     }
 
     public boolean nextItem() {
         effort.spend(2);
         long state = openLists & 3;
-        if (state == BEFORE_LONE_VALUE) {
+        if (state == IN_ARRAY) {
+            byte[] marks = outline.marks;
+            // An item follows a bracket or a comma.
+            while (marks[at++] != ']') {
+                if (marks[at] == 'n') {
+                    skip();
+                } else if (marks[at] != ']') {
+                    return true;
+                }
+            }
+        } else if (state == BEFORE_LONE_VALUE) {
             openLists += AFTER_LONE_VALUE - BEFORE_LONE_VALUE;
             return true;
-        }
-        while (state == IN_ARRAY && cursor.nextElement()) {
-            if (cursor.shape() != Tape.NULL) {
-                return true;
-            }
-            cursor.skip();
         }
         openLists >>>= 2;
         return false;
     }
 
-    /** Empty if absent. Valid until the next read. */
+    /** A string without its quotes and escapes, or another scalar as written. Empty if absent. Valid until the next read. */
     public Text text() {
-        if (atScalar()) {
-            Text text = cursor.scalar();
-            effort.spend(text.length() / Long.BYTES);
-            return text;
+        int start = at;
+        int[] places = outline.places;
+        if (outline.marks[start] != '"') {
+            boolean scalar = atScalar();
+            doubt |= !scalar;
+            skip();
+            effort.spend(scalar ? (at - start) / Long.BYTES : 0);
+            return scalar ? literal.view(outline.marks, start, at - start) : ABSENT;
         }
-        doubt = true;
-        cursor.skip();
-        return ABSENT;
+        at = start + 2;
+        int from = places[start] + 1;
+        int to = places[start + 1];
+        if (to > plainUntil && (plainUntil = outline.nextBackslash(from)) < to) {
+            escapes.decode(outline.bytes, from, to, text);
+        } else {
+            text.view(outline.bytes, from, to - from);
+        }
+        effort.spend(text.length() >>> 3);
+        return text;
+    }
+
+    /** Consumes the value if it is a whole number of one to seven digits. Otherwise it returns -1. */
+    private int shortInteger() {
+        long word = Words.whole(outline.marks, at);
+        int digits = Words.leadingDigits(word);
+        int next = (byte) (word >>> Byte.SIZE * digits);
+        if ((digits & 7) == 0 || next == '.' || (next | 0x20) == 'e') {
+            return -1;
+        }
+        at += digits;
+        return (int) Words.decimal(word, digits);
     }
 
     /** A flag that makes no sense reads as set, which for every flag we read is the careful choice. */
@@ -151,17 +249,17 @@ public final class JsonValues {
 
     /** 0 or 1 for a flag, and {@link #OTHER} for anything else that is present. */
     public int flagOrOther(int ifAbsent) {
-        int digits = cursor.shortInteger();
+        int digits = shortInteger();
         return digits >= 0 ? Math.min(digits, OTHER) : anyFlag(ifAbsent);
     }
 
     private int anyFlag(int ifAbsent) {
         boolean scalar = atScalar();
-        Text text = text();
-        if (scalar && text.isEmpty()) {
+        Text value = text();
+        if (scalar && value.isEmpty()) {
             return ifAbsent;
         }
-        long tenths = text.is("true") ? 10 : text.is("false") ? 0 : number(text, 1, true, -1, -1);
+        long tenths = value.is("true") ? 10 : value.is("false") ? 0 : number(value, 1, true, -1, -1);
         return tenths == 0 ? 0 : tenths == 10 ? 1 : OTHER;
     }
 
@@ -172,7 +270,7 @@ public final class JsonValues {
 
     /** A whole number, rounded down. */
     public int integer(int ifAbsent) {
-        int digits = cursor.shortInteger();
+        int digits = shortInteger();
         return digits >= 0 ? digits : anyInteger(ifAbsent);
     }
 

@@ -57,7 +57,7 @@ public final class PrivacySignals {
     }
 
     public void readUserExt(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.CONSENT) {
                 readConsent(in);
             } else {
@@ -84,22 +84,22 @@ public final class PrivacySignals {
 
     /** Before OpenRTB 2.6, most signals stood in {@code regs.ext}. */
     private void readSignals(JsonValues in, boolean inExt) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case COPPA, GPC -> readOptOutFlag(in);
-                case GDPR -> {
+                case Field.COPPA, Field.GPC -> readOptOutFlag(in);
+                case Field.GDPR -> {
                     int applies = in.flagOrOther(-1);
                     gdprAffirmed |= applies > 0;
                     gdprDenied |= applies == 0;
                 }
-                case US_PRIVACY -> {
+                case Field.US_PRIVACY -> {
                     Text text = in.text();
                     hasUsPrivacy |= !text.isEmpty();
                     forbidden |= !text.isEmpty() && !UsSections.usPrivacyAllows(text);
                 }
-                case GPP -> readString(in, gpp);
-                case GPP_SID -> readGppSections(in);
-                case DSA -> readDsa(in);
+                case Field.GPP -> readString(in, gpp);
+                case Field.GPP_SID -> readGppSections(in);
+                case Field.DSA -> readDsa(in);
                 default -> {
                     if (field == Field.EXT && !inExt) {
                         readSignals(in, true);
@@ -122,7 +122,7 @@ public final class PrivacySignals {
 
     private void readDsa(JsonValues in) {
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.DSAREQUIRED) {
                 demandsDisclosure |= in.integer(0) >= DSA_REQUIRED;
             } else {

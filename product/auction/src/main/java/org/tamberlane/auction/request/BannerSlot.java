@@ -25,20 +25,20 @@ public final class BannerSlot extends Slot {
         int width = 0;
         int height = 0;
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case W -> width = in.integer(0);
-                case H -> height = in.integer(0);
-                case FORMAT -> {
+                case Field.W -> width = in.integer(0);
+                case Field.H -> height = in.integer(0);
+                case Field.FORMAT -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         if (!formats.add().read(in)) {
                             formats.removeLast();
                         }
                     }
                 }
-                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
-                case EXPDIR -> readDirections(in);
-                case BTYPE -> CommonValues.readCodes(in, blockedTypes);
+                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                case Field.EXPDIR -> readDirections(in);
+                case Field.BTYPE -> CommonValues.readCodes(in, blockedTypes);
                 default -> readShared(field, in);
             }
         }
@@ -113,15 +113,15 @@ public final class BannerSlot extends Slot {
         }
 
         boolean read(JsonValues in) {
-            for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
-                    case W -> width = in.integer(0);
-                    case H -> height = in.integer(0);
-                    case WRATIO -> widthRatio = in.integer(0);
-                    case HRATIO -> heightRatio = in.integer(0);
-                    case WMIN -> minWidth = in.minimum();
-                    case EXT -> {
-                        for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+                    case Field.W -> width = in.integer(0);
+                    case Field.H -> height = in.integer(0);
+                    case Field.WRATIO -> widthRatio = in.integer(0);
+                    case Field.HRATIO -> heightRatio = in.integer(0);
+                    case Field.WMIN -> minWidth = in.minimum();
+                    case Field.EXT -> {
+                        for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
                             floor.read(inner, in);
                         }
                     }

@@ -40,23 +40,23 @@ public final class BidRequest {
     void read(JsonValues in, JsonValues embedded) {
         clear();
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> CommonValues.readId(in, id);
-                case IMP -> {
+                case Field.ID -> CommonValues.readId(in, id);
+                case Field.IMP -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         imps.add().read(in, embedded);
                     }
                 }
-                case SITE, APP, DOOH, DEVICE, USER, REGS -> context.read(field, in);
-                case TMAX -> readTmax(in);
-                case TEST -> readTest(in);
-                case AT -> readAuctionType(in);
-                case EXT -> context.quantity.read(field, in);
-                case CUR -> readCurrencies(in);
-                case WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
-                case BSEAT -> CommonValues.readKeys(in, Kind.SEAT, blockedSeats);
-                case PMP -> sharedMarketplace.read(in);
+                case Field.SITE, Field.APP, Field.DOOH, Field.DEVICE, Field.USER, Field.REGS -> context.read(field, in);
+                case Field.TMAX -> readTmax(in);
+                case Field.TEST -> readTest(in);
+                case Field.AT -> readAuctionType(in);
+                case Field.EXT -> context.quantity.read(field, in);
+                case Field.CUR -> readCurrencies(in);
+                case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
+                case Field.BSEAT -> CommonValues.readKeys(in, Kind.SEAT, blockedSeats);
+                case Field.PMP -> sharedMarketplace.read(in);
                 default -> creativeLimits.read(field, in);
             }
         }

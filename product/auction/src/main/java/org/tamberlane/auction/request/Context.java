@@ -95,12 +95,12 @@ public final class Context {
         homePlace.clear();
     }
 
-    void read(Field object, JsonValues in) {
+    void read(int object, JsonValues in) {
         boolean outer = in.beginPart();
         switch (object) {
-            case DEVICE -> readDevice(in);
-            case USER -> readUser(in);
-            case REGS -> privacy.readRegs(in);
+            case Field.DEVICE -> readDevice(in);
+            case Field.USER -> readUser(in);
+            case Field.REGS -> privacy.readRegs(in);
             default -> readProperty(in, object == Field.APP);
         }
         in.endPart(outer);
@@ -116,9 +116,9 @@ public final class Context {
     private void readProperty(JsonValues in, boolean isApp) {
         int firstCategory = pageCategories.list.size();
         int taxonomy = 0;
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case DOMAIN, PAGE -> {
+                case Field.DOMAIN, Field.PAGE -> {
                     in.effort.spend(PAGE_EFFORT);
                     Text domain = CommonValues.readName(in, Kind.PROPERTY);
                     hidesSite |= !sites.addBlockable(domain, blockableProperties);
@@ -126,14 +126,14 @@ public final class Context {
                         siteDomain = Kind.PROPERTY.key(domain);
                     }
                 }
-                case BUNDLE -> {
+                case Field.BUNDLE -> {
                     long bundle = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
                     appBundle = isApp ? bundle : appBundle;
                     blockableProperties.add(bundle);
                 }
-                case CAT, SECTIONCAT, PAGECAT -> pageCategories.readList(in);
-                case CATTAX -> taxonomy = PageCategories.readTaxonomy(in);
-                case CONTENT -> pageCategories.readContent(in);
+                case Field.CAT, Field.SECTIONCAT, Field.PAGECAT -> pageCategories.readList(in);
+                case Field.CATTAX -> taxonomy = PageCategories.readTaxonomy(in);
+                case Field.CONTENT -> pageCategories.readContent(in);
                 default -> quantity.read(field, in);
             }
         }
@@ -141,20 +141,20 @@ public final class Context {
     }
 
     private void readDevice(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case GEO -> devicePlace.read(in);
-                case OS -> operatingSystem = Kind.OPERATING_SYSTEM.key(in.text());
-                case DEVICETYPE -> deviceType = in.integer(0);
-                case DNT, LMT -> privacy.readOptOutFlag(in);
-                case EXT -> readDeviceExt(in);
+                case Field.GEO -> devicePlace.read(in);
+                case Field.OS -> operatingSystem = Kind.OPERATING_SYSTEM.key(in.text());
+                case Field.DEVICETYPE -> deviceType = in.integer(0);
+                case Field.DNT, Field.LMT -> privacy.readOptOutFlag(in);
+                case Field.EXT -> readDeviceExt(in);
                 default -> in.skip();
             }
         }
     }
 
     private void readDeviceExt(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ATTS) {
                 privacy.readTrackingStatus(in);
             } else {
@@ -165,14 +165,14 @@ public final class Context {
 
     private void readUser(JsonValues in) {
         boolean outer = in.beginPart();
-        Field first = in.firstField();
+        int first = in.firstField();
         segments.complete &= in.endPart(outer);
-        for (Field field = first; field != null; field = in.nextField()) {
+        for (int field = first; field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case GEO -> homePlace.read(in);
-                case DATA -> segments.read(in);
-                case CONSENT -> privacy.readConsent(in);
-                case EXT -> privacy.readUserExt(in);
+                case Field.GEO -> homePlace.read(in);
+                case Field.DATA -> segments.read(in);
+                case Field.CONSENT -> privacy.readConsent(in);
+                case Field.EXT -> privacy.readUserExt(in);
                 default -> in.skip();
             }
         }

@@ -47,14 +47,14 @@ public final class CreativeLimits {
         return categoryTaxonomy == Categories.FIRST_TAXONOMY || !blockedCategories.hasUnknownNumber();
     }
 
-    void read(Field field, JsonValues in) {
+    void read(int field, JsonValues in) {
         switch (field) {
-            case BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories);
-            case ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories);
-            case CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
-            case BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
-            case BAPP -> readList(in, Kind.PROPERTY, blockedApps, null);
-            case WLANG, WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
+            case Field.BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories);
+            case Field.ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories);
+            case Field.CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
+            case Field.BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
+            case Field.BAPP -> readList(in, Kind.PROPERTY, blockedApps, null);
+            case Field.WLANG, Field.WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
             default -> in.skip();
         }
     }

@@ -38,12 +38,12 @@ public final class Deal implements Pool.Item {
     /** Whether it has an id and all its terms could be read. */
     boolean read(JsonValues in) {
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> CommonValues.readId(in, id);
-                case AT -> auctionType = in.integer(0);
-                case WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
-                case WADOMAIN -> CommonValues.readKeys(in, Kind.PROPERTY, allowedAdvertisers);
+                case Field.ID -> CommonValues.readId(in, id);
+                case Field.AT -> auctionType = in.integer(0);
+                case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
+                case Field.WADOMAIN -> CommonValues.readKeys(in, Kind.PROPERTY, allowedAdvertisers);
                 default -> floor.read(field, in);
             }
         }

@@ -54,15 +54,15 @@ public final class Floor {
         ranges.clear();
     }
 
-    void read(Field field, JsonValues in) {
+    void read(int field, JsonValues in) {
         switch (field) {
-            case BIDFLOOR -> flatCpmNanoUsd = Math.max(flatCpmNanoUsd, in.decimal(NANO_DECIMALS, UNSTATED));
-            case BIDFLOORCUR -> {
+            case Field.BIDFLOOR -> flatCpmNanoUsd = Math.max(flatCpmNanoUsd, in.decimal(NANO_DECIMALS, UNSTATED));
+            case Field.BIDFLOORCUR -> {
                 Text currency = in.text();
                 inDollars &= currency.isEmpty() || currency.is("usd");
             }
-            case MINCPMPERSEC -> cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
-            case DURFLOORS -> {
+            case Field.MINCPMPERSEC -> cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
+            case Field.DURFLOORS -> {
                 for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                     ranges.add().read(in);
                 }
@@ -84,11 +84,11 @@ public final class Floor {
         }
 
         void read(JsonValues in) {
-            for (Field field = in.firstField(); field != null; field = in.nextField()) {
+            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
-                    case MINDUR -> minSeconds = in.minimum();
-                    case MAXDUR -> maxSeconds = in.maximum();
-                    case BIDFLOOR -> cpmNanoUsd = in.decimal(NANO_DECIMALS, UNSTATED);
+                    case Field.MINDUR -> minSeconds = in.minimum();
+                    case Field.MAXDUR -> maxSeconds = in.maximum();
+                    case Field.BIDFLOOR -> cpmNanoUsd = in.decimal(NANO_DECIMALS, UNSTATED);
                     default -> in.skip();
                 }
             }

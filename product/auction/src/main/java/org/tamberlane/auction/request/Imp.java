@@ -74,19 +74,19 @@ public final class Imp implements Pool.Item {
 
     void read(JsonValues in, JsonValues embedded) {
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> CommonValues.readId(in, id);
-                case BANNER -> banner.read(in);
-                case VIDEO -> video.read(in);
-                case AUDIO -> audio.read(in);
-                case NATIVE -> nativeSlot.read(in, embedded);
+                case Field.ID -> CommonValues.readId(in, id);
+                case Field.BANNER -> banner.read(in);
+                case Field.VIDEO -> video.read(in);
+                case Field.AUDIO -> audio.read(in);
+                case Field.NATIVE -> nativeSlot.read(in, embedded);
 
-                case PMP -> marketplace.read(in);
-                case SECURE -> secure = in.flag();
-                case EXP -> expirySeconds = in.minimum();
-                case EXT -> {
-                    for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+                case Field.PMP -> marketplace.read(in);
+                case Field.SECURE -> secure = in.flag();
+                case Field.EXP -> expirySeconds = in.minimum();
+                case Field.EXT -> {
+                    for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
                         readBillingTerm(inner, in);
                     }
                 }
@@ -97,7 +97,7 @@ public final class Imp implements Pool.Item {
     }
 
     /** These may stand in {@code ext} too. */
-    private void readBillingTerm(Field field, JsonValues in) {
+    private void readBillingTerm(int field, JsonValues in) {
         if (field == Field.DT || field == Field.DISPLAYTIME) {
             long time = Math.max(0, in.decimal(0, 0));
             displayWallMillis = Math.max(displayWallMillis, time < LEAST_EPOCH_MILLIS ? time * 1000 : time);

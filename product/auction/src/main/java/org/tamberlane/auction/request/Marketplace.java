@@ -19,13 +19,13 @@ public final class Marketplace {
     }
 
     void read(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case PRIVATE_AUCTION -> {
+                case Field.PRIVATE_AUCTION -> {
                     stated = true;
                     dealsOnly = in.flag();
                 }
-                case DEALS -> {
+                case Field.DEALS -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         stated = true;
                         if (!deals.add().read(in)) {

@@ -30,21 +30,21 @@ public final class MediaSlot extends Slot {
     void read(JsonValues in) {
         clear();
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
-                case PROTOCOLS, PROTOCOL -> CommonValues.readCodes(in, protocols);
-                case DELIVERY -> CommonValues.readCodes(in, deliveryMethods);
-                case RQDDURS -> CommonValues.readCodes(in, exactDurations);
-                case MINDURATION -> minSeconds = in.minimum();
-                case MAXDURATION, PODDUR -> maxSeconds = Math.min(maxSeconds, in.maximum());
-                case MINBITRATE -> minKbps = in.minimum();
-                case MAXBITRATE -> maxKbps = in.maximum();
-                case W -> width = in.integer(0);
-                case H -> height = in.integer(0);
-                case LINEARITY -> linearity = in.integer(0);
-                case SKIP -> allowsSkipping = in.flag();
-                case MINCPMPERSEC, DURFLOORS -> floor.read(field, in);
+                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                case Field.PROTOCOLS, Field.PROTOCOL -> CommonValues.readCodes(in, protocols);
+                case Field.DELIVERY -> CommonValues.readCodes(in, deliveryMethods);
+                case Field.RQDDURS -> CommonValues.readCodes(in, exactDurations);
+                case Field.MINDURATION -> minSeconds = in.minimum();
+                case Field.MAXDURATION, Field.PODDUR -> maxSeconds = Math.min(maxSeconds, in.maximum());
+                case Field.MINBITRATE -> minKbps = in.minimum();
+                case Field.MAXBITRATE -> maxKbps = in.maximum();
+                case Field.W -> width = in.integer(0);
+                case Field.H -> height = in.integer(0);
+                case Field.LINEARITY -> linearity = in.integer(0);
+                case Field.SKIP -> allowsSkipping = in.flag();
+                case Field.MINCPMPERSEC, Field.DURFLOORS -> floor.read(field, in);
                 default -> readShared(field, in);
             }
         }

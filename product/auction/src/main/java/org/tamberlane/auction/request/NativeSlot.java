@@ -28,7 +28,7 @@ public final class NativeSlot extends Slot {
         wrapped = false;
         takesEventPixels = false;
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.REQUEST && in.atScalar()) {
                 readEmbedded(in, embedded);
             } else if (field == Field.REQUEST || field == Field.REQUEST_NATIVE) {
@@ -48,7 +48,7 @@ public final class NativeSlot extends Slot {
         }
         in.effort.spend(EMBEDDED_EFFORT);
         try {
-            if (!embedded.openObject(json.bytes(), json.offset(), json.length(), 0)) {
+            if (!embedded.openObject(json.bytes(), json.offset(), json.length())) {
                 return;
             }
             boolean outer = embedded.beginPart();
@@ -62,19 +62,19 @@ public final class NativeSlot extends Slot {
     }
 
     private void readMarkupRequest(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case NATIVE -> {
+                case Field.NATIVE -> {
                     wrapped = true;
                     readMarkupRequest(in);
                 }
-                case ASSETS -> {
+                case Field.ASSETS -> {
                     assets.clear();
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         assets.add().read(in);
                     }
                 }
-                case EVENTTRACKERS -> {
+                case Field.EVENTTRACKERS -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         readEventTracker(in);
                     }
@@ -87,10 +87,10 @@ public final class NativeSlot extends Slot {
     private void readEventTracker(JsonValues in) {
         int event = 0;
         methods.clear();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case EVENT -> event = in.integer(0);
-                case METHODS -> CommonValues.readCodes(in, methods);
+                case Field.EVENT -> event = in.integer(0);
+                case Field.METHODS -> CommonValues.readCodes(in, methods);
                 default -> in.skip();
             }
         }

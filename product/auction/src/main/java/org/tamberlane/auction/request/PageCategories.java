@@ -62,19 +62,19 @@ public final class PageCategories {
         int genreTaxonomy = DEFAULT_GENRE_TAXONOMY;
         int firstGenre = 0;
         int genresEnd = 0;
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case CAT -> readList(in);
-                case CATTAX -> taxonomy = readTaxonomy(in);
-                case GTAX -> genreTaxonomy = readTaxonomy(in);
-                case GENRES -> {
+                case Field.CAT -> readList(in);
+                case Field.CATTAX -> taxonomy = readTaxonomy(in);
+                case Field.GTAX -> genreTaxonomy = readTaxonomy(in);
+                case Field.GENRES -> {
                     firstGenre = list.size();
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         list.addId(in.text(), in.effort);
                     }
                     genresEnd = list.size();
                 }
-                case DATA -> {
+                case Field.DATA -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         readData(in);
                     }
@@ -93,15 +93,15 @@ public final class PageCategories {
     private void readData(JsonValues in) {
         int first = list.size();
         int taxonomy = 0;
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case SEGMENT -> {
+                case Field.SEGMENT -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         readSegment(in);
                     }
                 }
-                case SEGTAX -> taxonomy = readTaxonomy(in);
-                case EXT -> taxonomy = Math.max(taxonomy, readSegmentTaxonomy(in));
+                case Field.SEGTAX -> taxonomy = readTaxonomy(in);
+                case Field.EXT -> taxonomy = Math.max(taxonomy, readSegmentTaxonomy(in));
                 default -> in.skip();
             }
         }
@@ -111,10 +111,10 @@ public final class PageCategories {
     private void readSegment(JsonValues in) {
         int first = list.size();
         int taxonomy = 0;
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> list.addId(in.text(), in.effort);
-                case EXT -> taxonomy = readSegmentTaxonomy(in);
+                case Field.ID -> list.addId(in.text(), in.effort);
+                case Field.EXT -> taxonomy = readSegmentTaxonomy(in);
                 default -> in.skip();
             }
         }
@@ -123,7 +123,7 @@ public final class PageCategories {
 
     private static int readSegmentTaxonomy(JsonValues in) {
         int taxonomy = 0;
-        for (Field field = in.firstFieldIfObject(); field != null; field = in.nextField()) {
+        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.SEGTAX) {
                 taxonomy = readTaxonomy(in);
             } else {

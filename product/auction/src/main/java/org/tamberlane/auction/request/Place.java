@@ -36,11 +36,11 @@ public final class Place {
     }
 
     void read(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case COUNTRY -> country = Kind.COUNTRY.key(in.text());
-                case CITY -> city = Kind.CITY.key(in.text());
-                case REGION -> {
+                case Field.COUNTRY -> country = Kind.COUNTRY.key(in.text());
+                case Field.CITY -> city = Kind.CITY.key(in.text());
+                case Field.REGION -> {
                     Text region = in.text();
                     regionLength = region.length() <= MAX_REGION_BYTES ? region.length() : 0;
                     System.arraycopy(region.bytes(), region.offset(), prefixedRegion, PREFIX_LENGTH, regionLength);

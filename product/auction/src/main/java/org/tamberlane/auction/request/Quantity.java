@@ -28,23 +28,23 @@ final class Quantity {
     }
 
     /** As {@link #read}, for a field of an imp or its {@code ext}. Elsewhere these names may mean something else. */
-    void readInImp(Field field, JsonValues in) {
+    void readInImp(int field, JsonValues in) {
         switch (field) {
-            case QTY -> readQty(in);
-            case TOTALAUD -> read(Field.IMPMULTIPLY, in);
+            case Field.QTY -> readQty(in);
+            case Field.TOTALAUD -> read(Field.IMPMULTIPLY, in);
             default -> read(field, in);
         }
     }
 
     /** Reads a field that may state a quantity or hold one, and skips any other. */
-    void read(Field field, JsonValues in) {
+    void read(int field, JsonValues in) {
         switch (field) {
-            case IMPMULTIPLY, IMPSPERSPOT ->
+            case Field.IMPMULTIPLY, Field.IMPSPERSPOT ->
                 largestMillionths = Math.max(largestMillionths, amount(in, 0, MAX_MILLIONTHS));
-            case IMPSPERSECOND ->
+            case Field.IMPSPERSECOND ->
                 perSecondMillionths = Math.max(perSecondMillionths, amount(in, 0, MAX_MILLIONTHS / 1000));
-            case EXT, DOOH -> {
-                for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+            case Field.EXT, Field.DOOH -> {
+                for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
                     read(inner, in);
                 }
             }
@@ -54,7 +54,7 @@ final class Quantity {
 
     private void readQty(JsonValues in) {
         boolean outer = in.beginPart();
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.MULTIPLIER) {
                 largestMillionths = Math.max(largestMillionths, amount(in, 1, MAX_MILLIONTHS));
             } else {

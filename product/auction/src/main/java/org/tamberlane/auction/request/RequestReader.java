@@ -16,16 +16,12 @@ public final class RequestReader {
         return request;
     }
 
-    /**
-     * Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}.
-     *
-     * @param sender any number that is the same for one exchange's requests, which are then read sooner
-     */
-    public void read(byte[] bytes, int offset, int length, int sender) {
+    /** Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}. */
+    public void read(byte[] bytes, int offset, int length) {
         if (length > Limits.BODY_BYTES) {
             throw new MalformedRequest("the body is longer than " + Limits.BODY_BYTES + " bytes");
         }
-        if (!body.openObject(bytes, offset, length, sender)) {
+        if (!body.openObject(bytes, offset, length)) {
             throw new MalformedRequest("the body is not a JSON object");
         }
         effort.allow(Limits.EFFORT);

@@ -69,11 +69,11 @@ public final class Segments {
         long name = Kind.NO_KEY;
         int header = groups.size();
         groups.size(header + GROUP_HEADER_WORDS);
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> providerId = Kind.PROVIDER.key(in.text());
-                case NAME -> name = Kind.PROVIDER.key(in.text());
-                case SEGMENT -> {
+                case Field.ID -> providerId = Kind.PROVIDER.key(in.text());
+                case Field.NAME -> name = Kind.PROVIDER.key(in.text());
+                case Field.SEGMENT -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         readSegment(in);
                     }
@@ -87,7 +87,7 @@ public final class Segments {
     }
 
     private void readSegment(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ID) {
                 add(Kind.SEGMENT.key(in.text()));
             } else {

@@ -28,12 +28,12 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
         apis.clear();
     }
 
-    void readShared(Field field, JsonValues in) {
+    void readShared(int field, JsonValues in) {
         switch (field) {
-            case BATTR -> CommonValues.readCodes(in, blockedAttributes);
-            case API -> CommonValues.readCodes(in, apis);
-            case EXT -> {
-                for (Field inner = in.firstFieldIfObject(); inner != null; inner = in.nextField()) {
+            case Field.BATTR -> CommonValues.readCodes(in, blockedAttributes);
+            case Field.API -> CommonValues.readCodes(in, apis);
+            case Field.EXT -> {
+                for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
                     readTerm(inner, in);
                 }
             }
@@ -41,7 +41,7 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
         }
     }
 
-    private void readTerm(Field field, JsonValues in) {
+    private void readTerm(int field, JsonValues in) {
         if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
             ownFloor.read(field, in);
         } else {

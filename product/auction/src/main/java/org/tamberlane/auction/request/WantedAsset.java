@@ -44,13 +44,13 @@ public final class WantedAsset implements Pool.Item {
     }
 
     void read(JsonValues in) {
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case ID -> id = in.integer(-1);
-                case REQUIRED -> required = in.flag();
-                case TITLE -> readDetails(in, Sort.TITLE);
-                case IMG -> readDetails(in, Sort.IMAGE);
-                case DATA -> readDetails(in, Sort.DATA);
+                case Field.ID -> id = in.integer(-1);
+                case Field.REQUIRED -> required = in.flag();
+                case Field.TITLE -> readDetails(in, Sort.TITLE);
+                case Field.IMG -> readDetails(in, Sort.IMAGE);
+                case Field.DATA -> readDetails(in, Sort.DATA);
                 default -> in.skip();
             }
         }
@@ -61,15 +61,15 @@ public final class WantedAsset implements Pool.Item {
 
     private void readDetails(JsonValues in, Sort sortOfDetails) {
         sort = sortOfDetails;
-        for (Field field = in.firstField(); field != null; field = in.nextField()) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case TYPE -> type = in.integer(0);
-                case LEN -> maxCharacters = in.maximum();
-                case W -> width = in.integer(0);
-                case H -> height = in.integer(0);
-                case WMIN -> minWidth = in.minimum();
-                case HMIN -> minHeight = in.minimum();
-                case MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
+                case Field.TYPE -> type = in.integer(0);
+                case Field.LEN -> maxCharacters = in.maximum();
+                case Field.W -> width = in.integer(0);
+                case Field.H -> height = in.integer(0);
+                case Field.WMIN -> minWidth = in.minimum();
+                case Field.HMIN -> minHeight = in.minimum();
+                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
                 default -> in.skip();
             }
         }

@@ -47,7 +47,7 @@ public final class BidEndpoint {
             throws RefusedException {
         if (responder.isStale()) {
             decline(Decline.OVERLOAD, responder, meters);
-        } else if (read(request, exchange, meters)) {
+        } else if (read(request, meters)) {
             auction(responder, exchange, urls, meters);
         } else {
             meters.countMalformed();
@@ -56,14 +56,13 @@ public final class BidEndpoint {
         meters.observe(responder.arrivalNanos(), System.nanoTime());
     }
 
-    private boolean read(Request request, Exchange exchange, ExchangeMeters meters) throws RefusedException {
+    private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
             return auctioneer.read(
                     body.array(),
                     body.arrayOffset() + body.position(),
-                    body.remaining(),
-                    exchange.name().hashCode());
+                    body.remaining());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;

@@ -39,7 +39,7 @@ class RehearsalTest {
         var reader = new RequestReader();
         for (int i = 0; i < 500; i++) {
             byte[] body = template.draw(random).getBytes(UTF_8);
-            assertThatNoException().isThrownBy(() -> reader.read(body, 0, body.length, 0));
+            assertThatNoException().isThrownBy(() -> reader.read(body, 0, body.length));
         }
     }
 

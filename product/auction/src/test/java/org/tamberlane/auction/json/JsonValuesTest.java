@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the cursor to Jackson. What it has learned from earlier documents must never change what it makes of the next. */
-class JsonCursorTest {
+/** Holds the reader to Jackson, with vectors and without. */
+class JsonValuesTest {
     private static final List<String> NAMES = List.of(
             "id",
             "w",
@@ -25,9 +25,9 @@ class JsonCursorTest {
             "id\\u0000",
             "private_auction",
             "private_auctions",
-            "a_name_too_long_for_the_head_of_a_phrase");
+            "private_auction_and_much_more");
     private static final List<String> SCALARS = List.of(
-            "0", "7", "123456789", "0.5", "-1", "2E+3", "true", "false", "null", "\"\"", "\"a\\\"b\"", "\"},{\\\\\"");
+            "0", "7", "10", "123456789", "0.5", "-0.05", "3.1415926535", "1e-07", "-1", "2E+3", "true", "false", "null", "\"\"", "\"a\\\"b\"", "\"},{\\\\\"");
     private static final String STRAY = "{}[],:\"\\ 0;?e.-n\0";
 
     private final Random random = new Random(1);
@@ -36,10 +36,10 @@ class JsonCursorTest {
     void agreesWithJacksonOnDocumentsThatDifferByOneByte() {
         int broken = 0;
         for (int i = 0; i < 2_000; i++) {
-            String document = value(0);
+            String document = "{\"x\":\"" + "x".repeat(i % 64) + "\",\"ext\":" + value(0) + "}";
             assertThat(isJson(document)).isTrue();
             for (int j = 0; j < 5; j++) {
-                int at = random.nextInt(document.length());
+                int at = random.nextInt(document.indexOf("ext"), document.length());
                 String stray = random.nextBoolean() ? "" + STRAY.charAt(random.nextInt(STRAY.length())) : "";
                 broken +=
                         isJson(document.substring(0, at) + stray + document.substring(at + random.nextInt(2))) ? 0 : 1;
@@ -50,12 +50,11 @@ class JsonCursorTest {
 
     @Test
     void knowsEveryFieldAndNoNameThatIsOneCharacterOff() {
-        for (Field field : Field.values()) {
-            String name = field.jsonName();
-            assertThat(CursorComparison.scalars(member(name))).containsExactly("1");
+        for (String name : FieldNames.NAMES.values()) {
+            assertThat(JacksonComparison.scalars(member(name))).containsExactly("1");
             for (int i = 0; i <= name.length(); i++) {
-                CursorComparison.check(member(name.substring(0, i)));
-                CursorComparison.check(
+                JacksonComparison.check(member(name.substring(0, i)));
+                JacksonComparison.check(
                         member(name.substring(0, i) + "x" + name.substring(Math.min(i + 1, name.length()))));
             }
         }
@@ -76,54 +75,46 @@ class JsonCursorTest {
     @Test
     void nestsToItsLimitInKnownAndUnknownFieldsAlike() {
         for (String name : List.of("ext", "x")) {
-            for (int depth = Parser.MAX_DEPTH - 1; depth <= Parser.MAX_DEPTH + 1; depth++) {
+            for (int depth = Grammar.MAX_DEPTH - 1; depth <= Grammar.MAX_DEPTH + 1; depth++) {
                 assertThat(isJson(("{\"" + name + "\":").repeat(depth) + "1" + "}".repeat(depth)))
-                        .isEqualTo(depth <= Parser.MAX_DEPTH);
+                        .isEqualTo(depth <= Grammar.MAX_DEPTH);
             }
         }
     }
 
     @Test
-    void startsAgainWhenFullInTheMiddleOfADocument() {
-        String members = IntStream.range(0, 3 * Phrasebook.MAX_PHRASES)
-                .mapToObj(i -> "\"n" + i + "\":1,")
-                .collect(Collectors.joining());
-        byte[] document = ("{" + members + "\"id\":\"last\"}").getBytes(UTF_8);
-
-        assertThat(CursorComparison.check(document)).isTrue();
-        assertThat(CursorComparison.scalars(document)).containsExactly("last");
+    void theTestsRunOnVectors() {
+        assertThat(Sweeps.best()).isInstanceOf(VectorSweeps.class);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"w", "a_name_too_long_for_the_head_of_a_phrase"})
-    void recognisesAPhraseWhateverNumberFollowsIt(String name) {
-        var document = new Document();
-        var tape = new Tape();
-        var phrasebook = new Phrasebook(document, tape, new Parser(document, tape), 1);
-        byte[] first = member(name);
-        document.load(first, 0, first.length);
-        tape.clear(document.bytes.length);
-        Phrase start = phrasebook.start(0);
-
-        Phrase learned = phrasebook.learn(start, 0);
-
-        assertThat(start.usualFollower(padded("{\"" + name + "\":728}"), 0))
-                .isNotNull()
-                .isSameAs(learned);
-        assertThat(start.usualFollower(padded("{\"" + name + "\":\"1\"}"), 0)).isNull();
-        assertThat(phrasebook.learn(start, 0)).as("past its ration").isNull();
+    @Test
+    void judgesEachValueWhereverItStraddlesABlockOrAWindow() {
+        String valid = "0|-0|10|0.0|-12.5|1.0000000001|1e5|1E+05|true|null|[]|{}|[[],{}]|{\"w\":{\"h\":1}}|\"\\\\\"|\"\\\"\\u00e9\"";
+        String invalid = "00|-01|1.|.5|-|1-|1.2.3|1.0000000001.1|1 2|1. 5|- 1|1e|+1|tru|t rue|nulll|[}|{]|[1,]|[,]|{\"w\"}"
+                + "|{\"w\":1,2}|[\"w\":1]|{\"w\":[],1}|{\"w\":1:2}|\"\"\"\"|\"\\x\"|\"\\u12\"|\"\\\"|\\|1]}{\"w\":[1";
+        for (int shift = 0; shift < 2 * Sweeps.BLOCK; shift++) {
+            for (String value : (valid + "|" + invalid).split("\\|")) {
+                assertThat(isJson("{\"ext\":[1" + "0".repeat(shift) + "," + value + "]}"))
+                        .as(value)
+                        .isEqualTo(List.of(valid.split("\\|")).contains(value));
+            }
+        }
     }
 
     @Test
     void readsTheDensestDocumentsAtEveryLengthAroundItsBuffersSize() {
-        for (int count = 1_960; count < 2_060; count++) {
-            assertThat(isJson("[" + "1,".repeat(count) + "1]")).isTrue();
-            assertThat(isJson("[" + "1,".repeat(count) + "\"")).isFalse();
+        for (int count = 8_130; count < 8_200; count += 3) {
+            assertThat(isJson("{\"x\":[" + "1,".repeat(count) + "1]}")).isTrue();
+            assertThat(isJson("{\"x\":[" + "1,".repeat(count) + "\"")).isFalse();
         }
     }
 
-    private static byte[] padded(String json) {
-        return Arrays.copyOf(json.getBytes(UTF_8), Phrase.MAX_BYTES);
+    @Test
+    void decodesEveryKindOfEscape() {
+        String text = "a\\\"\\\\\\/\\b\\f\\n\\r\\t\\u0041\\u00e9\\u07FF\\u0800\\u20ac\\ud83d\\ude00 and a long end";
+
+        assertThat(JacksonComparison.scalars(("{\"id\":\"" + text + "\"}").getBytes(UTF_8)))
+                .containsExactly("a\"\\/\b\f\n\r\tAé\u07ff\u0800€😀 and a long end");
     }
 
     private static byte[] member(String name) {
@@ -131,7 +122,7 @@ class JsonCursorTest {
     }
 
     private static boolean isJson(String document) {
-        return CursorComparison.check(document.getBytes(UTF_8));
+        return JacksonComparison.check(document.getBytes(UTF_8));
     }
 
     private String value(int depth) {

@@ -1,0 +1,93 @@
+package org.tamberlane.auction.json;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.Vector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Sweeps on the processor's widest vectors. No branch here may depend on the bytes: one that a rare request took for the
+ * first time would send the method back to the interpreter, where vectors are objects and a hundred times slower.
+ */
+final class VectorSweeps implements Sweeps {
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int WIDTH = BYTES.length();
+    private static final ByteVector INDEXES = ByteVector.zero(BYTES).addIndex(1);
+
+    /** Holds each kind of white space in the lane that its lowest bits choose, and in the others what is never there. */
+    private static final ByteVector WHITE_SPACE = INDEXES.add((byte) 1).withLane(' ' % WIDTH, (byte) ' ').withLane('\n', (byte) '\n').withLane('\r', (byte) '\r').withLane('\t', (byte) '\t');
+
+    private final byte[] packed = new byte[BLOCK];
+
+    @Override
+    public void maskBlocks(byte[] bytes, int from, int blocks, long[] masks) {
+        for (int block = 0; block < blocks; block++) {
+            long quotes = 0;
+            long backslashes = 0;
+            long controls = 0;
+            long spaces = 0;
+            for (int at = 0; at < BLOCK; at += WIDTH) {
+                var some = ByteVector.fromArray(BYTES, bytes, from + BLOCK * block + at);
+                quotes |= some.eq((byte) '"').toLong() << at;
+                backslashes |= some.eq((byte) '\\').toLong() << at;
+                controls |= some.compare(VectorOperators.ULT, (byte) ' ').toLong() << at;
+                spaces |= some.selectFrom(WHITE_SPACE).eq(some).toLong() << at;
+            }
+            int first = BLOCK_MASKS * block;
+            masks[first + QUOTES] = quotes;
+            masks[first + BACKSLASHES] = backslashes;
+            masks[first + CONTROLS] = controls;
+            masks[first + SPACES] = spaces;
+        }
+    }
+
+    @Override
+    public void maskWindows(byte[] marks, int windows, long[] masks) {
+        for (int window = 0; window < windows; window++) {
+            int first = WINDOW_MASKS * window;
+            for (int at = 0; at < BLOCK; at += WIDTH) {
+                var some = ByteVector.fromArray(BYTES, marks, STRIDE * window + at);
+                ByteVector asBraces = some.or(BRACE_BIT);
+                put(some.eq((byte) '"').toLong(), at, masks, first + QUOTES);
+                put(some.eq((byte) ':').toLong(), at, masks, first + COLONS);
+                put(some.eq((byte) ',').toLong(), at, masks, first + COMMAS);
+                put(asBraces.eq((byte) '{').toLong(), at, masks, first + OPENINGS);
+                put(asBraces.eq((byte) '}').toLong(), at, masks, first + CLOSINGS);
+                put(some.eq(asBraces).toLong(), at, masks, first + BRACES);
+                put(some.sub((byte) '0').compare(VectorOperators.ULT, (byte) 10).toLong(), at, masks, first + DIGITS);
+                put(some.eq((byte) '0').toLong(), at, masks, first + ZEROS);
+                put(some.eq((byte) '.').toLong(), at, masks, first + POINTS);
+                put(some.eq((byte) '-').toLong(), at, masks, first + MINUSES);
+            }
+        }
+    }
+
+    /** Only processors with vectors of a whole block can pack bytes in one instruction. */
+    @Override
+    public void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+        if (WIDTH != BLOCK) {
+            Sweeps.super.gather(bytes, from, blocks, masks, marks, places);
+            return;
+        }
+        int count = OVERLAP;
+        for (int block = 0; block < blocks; block++) {
+            long kept = masks[BLOCK_MASKS * block + KEPT];
+            VectorMask<Byte> mask = VectorMask.fromLong(BYTES, kept);
+            ByteVector.fromArray(BYTES, bytes, from + BLOCK * block).compress(mask).intoArray(marks, count);
+            INDEXES.compress(mask).intoArray(packed, 0);
+            var start = IntVector.broadcast(INTS, from + BLOCK * block);
+            for (int at = 0; at < BLOCK; at += INTS.length()) {
+                Vector<Integer> some = ByteVector.fromArray(ByteVector.SPECIES_128, packed, at).convertShape(VectorOperators.B2I, INTS, 0);
+                start.add(some).intoArray(places, count + at);
+            }
+            count += Long.bitCount(kept);
+        }
+    }
+
+    private static void put(long bits, int at, long[] masks, int index) {
+        masks[index] = at == 0 ? bits : masks[index] | bits << at;
+    }
+}
