@@ -42,7 +42,9 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
-@Fork(value = 1, jvmArgs = {"-Xmx4g", "--add-modules=jdk.incubator.vector"})
+@Fork(
+        value = 1,
+        jvmArgs = {"-Xmx4g", "--add-modules=jdk.incubator.vector"})
 @SuppressWarnings("this-escape") // JMH subclasses it, and the auctioneer only stores its buyer
 public class AuctionBenchmark implements Buyer, Reservation {
     private static final long SEED = 7;

@@ -54,7 +54,7 @@ public final class Auctioneer {
         Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
     }
 
-    /** Reads a body, and keeps no reference to it. False if it is malformed or past a limit: see {@link #problem}. */
+    /** Reads a body, which must stay as it is until the bid is made. False if it is malformed or past a limit: see {@link #problem}. */
     public boolean read(byte[] body, int offset, int length) {
         requestIsValid = false;
         try {

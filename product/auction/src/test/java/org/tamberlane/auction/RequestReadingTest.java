@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.json.JacksonComparison;
 import org.tamberlane.auction.json.Decimals;
+import org.tamberlane.auction.json.JacksonComparison;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.request.Limits;
 

@@ -84,7 +84,7 @@ final class RequestKeys {
             add(context.place().regions, to);
         }
         if (has(sorts, Audience.CATEGORIES)) {
-            add(context.pageCategories.codes, to);
+            add(context.page.categories().codes, to);
         }
         if (has(sorts, Audience.COUNTRIES)) {
             add(context.place().country, to);

@@ -85,9 +85,9 @@ final class Escapes {
             return length + 1;
         }
         int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
-        decoded[length] = (byte) (0xff80 >> following | codePoint >> 6 * following);
+        decoded[length] = (byte) (0xff80 >> following | codePoint >> (6 * following));
         for (int i = 1; i <= following; i++) {
-            decoded[length + i] = (byte) (0x80 | (codePoint >> 6 * (following - i) & 0x3f));
+            decoded[length + i] = (byte) (0x80 | (codePoint >> (6 * (following - i)) & 0x3f));
         }
         return length + 1 + following;
     }

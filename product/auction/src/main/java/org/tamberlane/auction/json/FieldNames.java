@@ -34,16 +34,19 @@ final class FieldNames {
         if (HEADS[field] != head) {
             return Field.NONE;
         }
-        return length < Long.BYTES || (length < 2 * Long.BYTES && TAILS[field] == Words.whole(bytes, from + length - Long.BYTES)) ? field : Field.NONE;
+        return length < Long.BYTES
+                        || (length < 2 * Long.BYTES && TAILS[field] == Words.whole(bytes, from + length - Long.BYTES))
+                ? field
+                : Field.NONE;
     }
 
     /** The first seven bytes, with the length in the place of the eighth. */
     private static long head(byte[] bytes, int from, int length) {
-        return (Words.whole(bytes, from) & (1L << Byte.SIZE * Math.min(length, 7)) - 1) | (long) length << 56;
+        return (Words.whole(bytes, from) & ((1L << (Byte.SIZE * Math.min(length, 7))) - 1)) | (long) length << 56;
     }
 
     private static int slot(long head, long multiplier) {
-        return (int) (head * multiplier >>> (Long.SIZE - SLOT_BITS));
+        return (int) ((head * multiplier) >>> (Long.SIZE - SLOT_BITS));
     }
 
     private static int numberOf(java.lang.reflect.Field constant) {

@@ -28,7 +28,6 @@ final class Grammar {
     private static final long NEW = -1L << OVERLAP;
 
     private final Outline outline;
-    private final Sweeps sweeps;
     private long[] masks = {};
 
     /** A bit for each open value, set for objects, the innermost lowest. The highest is the document's own. */
@@ -37,13 +36,12 @@ final class Grammar {
     /** The literals before this mark have been checked. */
     private int checkedUntil;
 
-    Grammar(Outline outline, Sweeps sweeps) {
+    Grammar(Outline outline) {
         this.outline = outline;
-        this.sweeps = sweeps;
     }
 
     /** Throws {@link MalformedRequest} if it is not JSON. */
-    void check() {
+    void check(Sweeps sweeps) {
         int end = outline.end;
         int windows = (end - OVERLAP + STRIDE - 1) / STRIDE;
         if (masks.length < WINDOW_MASKS * windows) {

@@ -20,8 +20,8 @@ public final class JsonValues {
     private static final int BEFORE_LONE_VALUE = 1;
     private static final int AFTER_LONE_VALUE = 2;
 
-    private final Outline outline;
-    private final Grammar grammar;
+    private final Outline outline = new Outline();
+    private final Grammar grammar = new Grammar(outline);
     private final Escapes escapes = new Escapes();
     private final Text text = new Text();
     private final Text literal = new Text();
@@ -39,13 +39,7 @@ public final class JsonValues {
     public final Effort effort;
 
     public JsonValues(Effort effort) {
-        this(effort, Sweeps.best());
-    }
-
-    JsonValues(Effort effort, Sweeps sweeps) {
         this.effort = effort;
-        outline = new Outline(sweeps);
-        grammar = new Grammar(outline, sweeps);
     }
 
     /**
@@ -53,15 +47,19 @@ public final class JsonValues {
      * an object, and throws {@link MalformedRequest} if it is broken.
      */
     public boolean openObject(byte[] bytes, int offset, int length) {
+        return openObject(SweepsTrial.best(), bytes, offset, length);
+    }
+
+    boolean openObject(Sweeps sweeps, byte[] bytes, int offset, int length) {
         if (bytes.length - offset - length < PADDING_BYTES) {
             if (copy.length < length + PADDING_BYTES) {
                 copy = new byte[2 * Integer.highestOneBit(length + PADDING_BYTES)];
             }
             System.arraycopy(bytes, offset, copy, 0, length);
-            return openObject(copy, 0, length);
+            return openObject(sweeps, copy, 0, length);
         }
         boolean marked = length >= 3 && Words.part(bytes, offset, 3) == BYTE_ORDER_MARK;
-        outline.draw(bytes, offset, marked ? offset + 3 : offset, offset + length);
+        outline.draw(sweeps, bytes, offset, marked ? offset + 3 : offset, offset + length);
         at = Outline.FIRST;
         plainUntil = 0;
         openLists = 0;
@@ -69,7 +67,7 @@ public final class JsonValues {
         if (!atObject()) {
             return false;
         }
-        grammar.check();
+        grammar.check(sweeps);
         return true;
     }
 
@@ -138,7 +136,9 @@ public final class JsonValues {
             return nextField();
         }
         // PHP writes an empty object as [].
-        boolean empty = mark == '[' ? outline.marks[at + 1] == ']' : mark == '"' && outline.places[at] + 1 == outline.places[at + 1];
+        boolean empty = mark == '['
+                ? outline.marks[at + 1] == ']'
+                : mark == '"' && outline.places[at] + 1 == outline.places[at + 1];
         doubt |= !empty;
         skip();
         return Field.NONE;
@@ -234,7 +234,7 @@ public final class JsonValues {
     private int shortInteger() {
         long word = Words.whole(outline.marks, at);
         int digits = Words.leadingDigits(word);
-        int next = (byte) (word >>> Byte.SIZE * digits);
+        int next = (byte) (word >>> (Byte.SIZE * digits));
         if ((digits & 7) == 0 || next == '.' || (next | 0x20) == 'e') {
             return -1;
         }

@@ -24,7 +24,6 @@ final class Outline {
     /** A larger outline's arrays are given up for the next one that fits in this. */
     private static final int KEPT_MARKS = 1 << 16;
 
-    private final Sweeps sweeps;
     private long[] masks = new long[BLOCK_MASKS * LEAST_BYTES / BLOCK];
     private int origin;
     private int from;
@@ -47,13 +46,9 @@ final class Outline {
     /** Whether some escape stands for an ASCII letter or an underscore, as any in a known field's name must. */
     boolean escapesLetters;
 
-    Outline(Sweeps sweeps) {
-        this.sweeps = sweeps;
-    }
-
     /** Of the bytes from {@code start} on. Places in errors count from {@code offset}. */
     @SuppressWarnings("ReferenceEquality")
-    void draw(byte[] source, int offset, int start, int stop) {
+    void draw(Sweeps sweeps, byte[] source, int offset, int start, int stop) {
         if (bytes != source) { // Storing a reference costs a collector's barrier.
             bytes = source;
         }
@@ -66,7 +61,7 @@ final class Outline {
         }
         sweeps.maskBlocks(source, start, blocks, masks);
         end = FIRST + chooseMarks(blocks);
-        int needed = end + BLOCK;
+        int needed = end + 2 * BLOCK;
         if (needed > marks.length || (marks.length > KEPT_MARKS && needed <= KEPT_MARKS)) {
             marks = new byte[Math.max(needed + needed / 8, LEAST_BYTES)];
             places = new int[marks.length];
@@ -87,7 +82,8 @@ final class Outline {
     }
 
     MalformedRequest malformedAt(int mark) {
-        return new MalformedRequest(mark >= end ? "the JSON ends too soon" : "not JSON at byte " + (places[mark] - origin));
+        return new MalformedRequest(
+                mark >= end ? "the JSON ends too soon" : "not JSON at byte " + (places[mark] - origin));
     }
 
     /** Returns how many there are. */

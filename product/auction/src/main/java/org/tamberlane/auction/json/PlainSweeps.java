@@ -42,8 +42,8 @@ final class PlainSweeps implements Sweeps {
         for (int i = 0, shift = 0; i < 4; i++, shift += LANE) {
             masks[first + i] = (long) (char) (a >>> shift)
                     | (long) (char) (b >>> shift) << LANE
-                    | (long) (char) (c >>> shift) << 2 * LANE
-                    | (d >>> shift) << 3 * LANE;
+                    | (long) (char) (c >>> shift) << (2 * LANE)
+                    | (d >>> shift) << (3 * LANE);
         }
     }
 
@@ -58,7 +58,7 @@ final class PlainSweeps implements Sweeps {
     private static long[] table(String... members) {
         long[] table = new long[256];
         for (int mask = 0; mask < members.length; mask++) {
-            long bit = 1L << LANE * mask;
+            long bit = 1L << (LANE * mask);
             members[mask].chars().forEach(character -> table[character] |= bit);
         }
         return table;

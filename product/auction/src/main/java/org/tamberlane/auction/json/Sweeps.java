@@ -2,7 +2,7 @@ package org.tamberlane.auction.json;
 
 /**
  * The passes over a document that treat every byte alike. A mask has a bit for each of 64 bytes, the first in its lowest
- * bit. Each pass may read and write up to 64 places past the end.
+ * bit. Each pass may read and write up to 64 places past the end, and use the last 64 of the marks as it likes.
  */
 interface Sweeps {
     int BLOCK = Long.SIZE;
@@ -38,11 +38,6 @@ interface Sweeps {
     int POINTS = 8;
     int MINUSES = 9;
     int WINDOW_MASKS = 12;
-
-    /** The launcher adds the Vector API's module only for a bidder that has the optimising compiler, which it needs. */
-    static Sweeps best() {
-        return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() ? new VectorSweeps() : new PlainSweeps();
-    }
 
     void maskBlocks(byte[] bytes, int from, int blocks, long[] masks);
 

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.json;
 
+import java.util.List;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.Vector;
@@ -9,18 +10,34 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Sweeps on the processor's widest vectors. No branch here may depend on the bytes: one that a rare request took for the
- * first time would send the method back to the interpreter, where vectors are objects and a hundred times slower.
+ * first time would send the method back to the interpreter, where vectors are slow.
  */
 final class VectorSweeps implements Sweeps {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Byte> BYTES =
+            ByteVector.SPECIES_PREFERRED.length() > BLOCK ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
     private static final int WIDTH = BYTES.length();
     private static final ByteVector INDEXES = ByteVector.zero(BYTES).addIndex(1);
 
     /** Holds each kind of white space in the lane that its lowest bits choose, and in the others what is never there. */
-    private static final ByteVector WHITE_SPACE = INDEXES.add((byte) 1).withLane(' ' % WIDTH, (byte) ' ').withLane('\n', (byte) '\n').withLane('\r', (byte) '\r').withLane('\t', (byte) '\t');
+    private static final ByteVector WHITE_SPACE = INDEXES.add((byte) 1)
+            .withLane(' ' % WIDTH, (byte) ' ')
+            .withLane('\n', (byte) '\n')
+            .withLane('\r', (byte) '\r')
+            .withLane('\t', (byte) '\t');
 
-    private final byte[] packed = new byte[BLOCK];
+    /** Whether to gather with an instruction that packs bytes, which only the widest vectors have. */
+    private final boolean packs;
+
+    private VectorSweeps(boolean packs) {
+        this.packs = packs;
+    }
+
+    static List<Sweeps> slowestFirst() {
+        return WIDTH == BLOCK
+                ? List.of(new VectorSweeps(false), new VectorSweeps(true))
+                : List.of(new VectorSweeps(false));
+    }
 
     @Override
     public void maskBlocks(byte[] bytes, int from, int blocks, long[] masks) {
@@ -65,22 +82,29 @@ final class VectorSweeps implements Sweeps {
         }
     }
 
-    /** Only processors with vectors of a whole block can pack bytes in one instruction. */
     @Override
     public void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
-        if (WIDTH != BLOCK) {
+        if (packs) {
+            pack(bytes, from, blocks, masks, marks, places);
+        } else {
             Sweeps.super.gather(bytes, from, blocks, masks, marks, places);
-            return;
         }
+    }
+
+    private static void pack(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+        int spare = marks.length - BLOCK;
         int count = OVERLAP;
         for (int block = 0; block < blocks; block++) {
             long kept = masks[BLOCK_MASKS * block + KEPT];
             VectorMask<Byte> mask = VectorMask.fromLong(BYTES, kept);
-            ByteVector.fromArray(BYTES, bytes, from + BLOCK * block).compress(mask).intoArray(marks, count);
-            INDEXES.compress(mask).intoArray(packed, 0);
+            ByteVector.fromArray(BYTES, bytes, from + BLOCK * block)
+                    .compress(mask)
+                    .intoArray(marks, count);
+            INDEXES.compress(mask).intoArray(marks, spare);
             var start = IntVector.broadcast(INTS, from + BLOCK * block);
             for (int at = 0; at < BLOCK; at += INTS.length()) {
-                Vector<Integer> some = ByteVector.fromArray(ByteVector.SPECIES_128, packed, at).convertShape(VectorOperators.B2I, INTS, 0);
+                Vector<Integer> some = ByteVector.fromArray(ByteVector.SPECIES_128, marks, spare + at)
+                        .convertShape(VectorOperators.B2I, INTS, 0);
                 start.add(some).intoArray(places, count + at);
             }
             count += Long.bitCount(kept);

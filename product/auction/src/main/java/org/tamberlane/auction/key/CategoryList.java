@@ -40,22 +40,26 @@ public final class CategoryList {
     private final List<Category> found = new ArrayList<>();
     private final KeySet foundNumbers = new KeySet();
     private OwnCodes ownCodes = OwnCodes.NONE;
+    private int size;
     private boolean lookedUp;
     private boolean anyStated;
     private boolean anyLinked;
     private boolean anyUnknownNumber;
 
     public void clear() {
-        keys.clear();
-        taxonomies.clear();
-        numbers.clear();
-        mentioned.clear();
-        lookedUp = false;
+        if (size > 0) {
+            size = 0;
+            keys.clear();
+            taxonomies.clear();
+            numbers.clear();
+            mentioned.clear();
+            lookedUp = false;
+        }
     }
 
     /** The number of entries, for {@link #setTaxonomy}. */
     public int size() {
-        return keys.size();
+        return size;
     }
 
     /** Adds a code or a name in any spelling, or several. */
@@ -91,9 +95,12 @@ public final class CategoryList {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     public void setOwnCodes(OwnCodes ofExchange) {
-        ownCodes = ofExchange;
-        lookedUp = false;
+        if (ownCodes != ofExchange) {
+            ownCodes = ofExchange;
+            lookedUp = false;
+        }
     }
 
     /** Each once. */
@@ -141,6 +148,8 @@ public final class CategoryList {
     }
 
     private void add(long key) {
+        size++;
+        lookedUp = false;
         keys.add(key);
         taxonomies.add(UNSTATED);
     }

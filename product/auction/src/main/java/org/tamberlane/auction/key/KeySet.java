@@ -42,12 +42,14 @@ public final class KeySet {
     }
 
     public void clear() {
-        if (keys.length > MAX_KEPT) {
-            keys = NONE;
-            table = NONE;
+        if (size >= MAX_SCANNED) {
+            tableSize = 0;
+            if (keys.length > MAX_KEPT) {
+                keys = NONE;
+                table = NONE;
+            }
         }
         size = 0;
-        tableSize = 0;
     }
 
     /** Ignores {@link Kind#NO_KEY}. */

@@ -24,6 +24,6 @@ final class GdprCountries {
 
     /** A country that we can't tell may be one of them. */
     static boolean include(long countryKey) {
-        return KEYS.contains(countryKey) || Countries.isUnclear(countryKey);
+        return countryKey != Kind.NO_KEY && (KEYS.contains(countryKey) || Countries.isUnclear(countryKey));
     }
 }

@@ -44,6 +44,7 @@ public final class BannerSlot extends Slot {
         }
         if (formats.size() == 0 && width > 0 && height > 0) {
             Format own = formats.add();
+            own.clear();
             own.width = width;
             own.height = height;
         }
@@ -83,7 +84,7 @@ public final class BannerSlot extends Slot {
     }
 
     /** An exact size, or a ratio with a least width. */
-    public static final class Format implements Pool.Item {
+    public static final class Format {
         public int width;
         public int height;
         private int widthRatio;
@@ -91,8 +92,7 @@ public final class BannerSlot extends Slot {
         private int minWidth;
         private final Floor floor = new Floor();
 
-        @Override
-        public void clear() {
+        private void clear() {
             width = 0;
             height = 0;
             widthRatio = 0;
@@ -113,6 +113,7 @@ public final class BannerSlot extends Slot {
         }
 
         boolean read(JsonValues in) {
+            clear();
             for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
                     case Field.W -> width = in.integer(0);

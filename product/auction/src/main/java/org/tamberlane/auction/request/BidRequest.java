@@ -17,7 +17,7 @@ public final class BidRequest {
 
     public final Text id = new Text();
     public final Pool<Imp> imps = new Pool<>(Imp::new, Limits.IMPS, "imps");
-    public final Context context = new Context();
+    public final Context context;
     public final CreativeLimits creativeLimits = new CreativeLimits();
     public final KeySet allowedSeats = new KeySet();
     public final KeySet blockedSeats = new KeySet();
@@ -36,6 +36,10 @@ public final class BidRequest {
 
     /** Some exchanges put {@code pmp} here, for all imps. */
     public final Marketplace sharedMarketplace = new Marketplace();
+
+    BidRequest(JsonValues body) {
+        context = new Context(body);
+    }
 
     void read(JsonValues in, JsonValues embedded) {
         clear();
@@ -73,7 +77,7 @@ public final class BidRequest {
     }
 
     public void setOwnCodes(OwnCodes ofExchange) {
-        context.pageCategories.list.setOwnCodes(ofExchange);
+        context.page.setOwnCodes(ofExchange);
         creativeLimits.blockedCategories.setOwnCodes(ofExchange);
         creativeLimits.allowedCategories.setOwnCodes(ofExchange);
     }

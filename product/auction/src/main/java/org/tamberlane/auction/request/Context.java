@@ -2,10 +2,8 @@ package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
-import org.tamberlane.auction.key.Sites;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.privacy.PrivacyTerms;
@@ -18,13 +16,7 @@ public final class Context {
     /** Of the site or app, or both if the request has both. */
     public final KeySet properties = new KeySet();
 
-    /** What a block list is held against: the properties, the page's host and their parent domains. */
-    public final KeySet blockableProperties = new KeySet();
-
-    /** Whether the page is a copy that does not say whose. */
-    public boolean hidesSite;
-
-    public final PageCategories pageCategories = new PageCategories();
+    public final Page page;
 
     /** After {@link #applyPrivacy}, empty where their use is forbidden. */
     public final Segments segments = new Segments();
@@ -40,7 +32,6 @@ public final class Context {
     final Quantity quantity = new Quantity();
 
     private final PrivacyPolicy policy = new PrivacyPolicy(privacy);
-    private final Sites sites = new Sites();
     private final Place devicePlace = new Place();
     private final Place homePlace = new Place();
     private long siteDomain;
@@ -48,6 +39,10 @@ public final class Context {
     private PrivacyTerms terms = PrivacyTerms.DEFAULT;
     private boolean privacyDecided;
     private boolean personalDataAllowed;
+
+    Context(JsonValues body) {
+        page = new Page(body);
+    }
 
     /** The device's place, or the user's if that alone names a country. */
     public Place place() {
@@ -83,9 +78,7 @@ public final class Context {
         properties.clear();
         siteDomain = Kind.NO_KEY;
         appBundle = Kind.NO_KEY;
-        blockableProperties.clear();
-        hidesSite = false;
-        pageCategories.clear();
+        page.clear();
         segments.clear();
         operatingSystem = Kind.NO_KEY;
         deviceType = 0;
@@ -107,37 +100,27 @@ public final class Context {
     }
 
     void finish() {
-
+        page.finish();
         properties.add(siteDomain);
         properties.add(appBundle);
         place().finish();
     }
 
     private void readProperty(JsonValues in, boolean isApp) {
-        int firstCategory = pageCategories.list.size();
-        int taxonomy = 0;
+        int position = in.position();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.DOMAIN, Field.PAGE -> {
-                    in.effort.spend(PAGE_EFFORT);
-                    Text domain = CommonValues.readName(in, Kind.PROPERTY);
-                    hidesSite |= !sites.addBlockable(domain, blockableProperties);
-                    if (field == Field.DOMAIN && !isApp) {
-                        siteDomain = Kind.PROPERTY.key(domain);
-                    }
-                }
-                case Field.BUNDLE -> {
-                    long bundle = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
-                    appBundle = isApp ? bundle : appBundle;
-                    blockableProperties.add(bundle);
-                }
-                case Field.CAT, Field.SECTIONCAT, Field.PAGECAT -> pageCategories.readList(in);
-                case Field.CATTAX -> taxonomy = PageCategories.readTaxonomy(in);
-                case Field.CONTENT -> pageCategories.readContent(in);
-                default -> quantity.read(field, in);
+            if (field == Field.DOMAIN || field == Field.PAGE) {
+                in.effort.spend(PAGE_EFFORT);
+            }
+            if (field == Field.DOMAIN && !isApp) {
+                siteDomain = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
+            } else if (field == Field.BUNDLE && isApp) {
+                appBundle = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
+            } else {
+                quantity.read(field, in);
             }
         }
-        pageCategories.list.setTaxonomy(firstCategory, pageCategories.list.size(), taxonomy);
+        page.add(position);
     }
 
     private void readDevice(JsonValues in) {

@@ -7,7 +7,7 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 
 /** Terms agreed in advance between a seller and some buyers. */
-public final class Deal implements Pool.Item {
+public final class Deal {
     public static final int FIRST_PRICE = 1;
 
     /** The floor is the agreed price. */
@@ -22,8 +22,7 @@ public final class Deal implements Pool.Item {
     /** The {@code at} field, which overrides the request's, or 0. */
     public int auctionType;
 
-    @Override
-    public void clear() {
+    private void clear() {
         id.clear();
         floor.clear();
         allowedSeats.clear();
@@ -37,6 +36,7 @@ public final class Deal implements Pool.Item {
 
     /** Whether it has an id and all its terms could be read. */
     boolean read(JsonValues in) {
+        clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {

@@ -71,19 +71,19 @@ public final class Floor {
         }
     }
 
-    private static final class Range implements Pool.Item {
+    private static final class Range {
         int minSeconds;
         int maxSeconds;
         long cpmNanoUsd;
 
-        @Override
-        public void clear() {
+        private void clear() {
             minSeconds = 0;
             maxSeconds = Integer.MAX_VALUE;
             cpmNanoUsd = UNSTATED;
         }
 
         void read(JsonValues in) {
+            clear();
             for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
                     case Field.MINDUR -> minSeconds = in.minimum();

@@ -5,7 +5,7 @@ import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
 
 /** One impression on offer. */
-public final class Imp implements Pool.Item {
+public final class Imp {
     public static final long ONE_IN_MILLIONTHS = 1_000_000;
 
     /** A smaller time is in seconds: as milliseconds it would lie before 1974. */
@@ -27,8 +27,7 @@ public final class Imp implements Pool.Item {
     private int expirySeconds;
     private long displayWallMillis;
 
-    @Override
-    public void clear() {
+    private void clear() {
         id.clear();
         banner.offered = false;
         video.offered = false;
@@ -73,6 +72,7 @@ public final class Imp implements Pool.Item {
     }
 
     void read(JsonValues in, JsonValues embedded) {
+        clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {

@@ -40,7 +40,22 @@ public final class PageCategories {
         unreadable = false;
     }
 
-    void readList(JsonValues in) {
+    /** Those of a site, an app or a screen. */
+    void read(JsonValues in) {
+        int first = list.size();
+        int taxonomy = 0;
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.CAT, Field.SECTIONCAT, Field.PAGECAT -> readList(in);
+                case Field.CATTAX -> taxonomy = readTaxonomy(in);
+                case Field.CONTENT -> readContent(in);
+                default -> in.skip();
+            }
+        }
+        list.setTaxonomy(first, list.size(), taxonomy);
+    }
+
+    private void readList(JsonValues in) {
         boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             int before = codes.size();
@@ -56,7 +71,7 @@ public final class PageCategories {
         unreadable |= !in.endPart(outer);
     }
 
-    void readContent(JsonValues in) {
+    private void readContent(JsonValues in) {
         int first = list.size();
         int taxonomy = 0;
         int genreTaxonomy = DEFAULT_GENRE_TAXONOMY;
@@ -86,7 +101,7 @@ public final class PageCategories {
         list.setTaxonomy(first, list.size(), taxonomy);
     }
 
-    static int readTaxonomy(JsonValues in) {
+    private static int readTaxonomy(JsonValues in) {
         return Math.max(0, in.integer(0));
     }
 

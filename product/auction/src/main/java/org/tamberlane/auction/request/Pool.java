@@ -1,23 +1,20 @@
 package org.tamberlane.auction.request;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.tamberlane.auction.json.MalformedRequest;
 
 /** A bounded list whose items are reused from one request to the next. */
-public final class Pool<T extends Pool.Item> {
-    /** An object that can return to its first state. */
-    public interface Item {
-        void clear();
-    }
-
+public final class Pool<T> {
     /** More than this is rare enough to allocate, and would let odd requests pin memory. */
     private static final int MAX_KEPT = 32;
 
-    private final ArrayList<T> items = new ArrayList<>();
+    private static final Object[] NONE = {};
+
     private final Supplier<T> factory;
     private final int limit;
     private final String plural;
+    private Object[] items = NONE;
     private int size;
 
     Pool(Supplier<T> factory, int limit, String plural) {
@@ -30,20 +27,20 @@ public final class Pool<T extends Pool.Item> {
         return size;
     }
 
+    @SuppressWarnings("unchecked")
     public T get(int index) {
-        return items.get(index);
+        return (T) items[index];
     }
 
+    /** The item still holds what an earlier request put in it. */
     T add() {
         if (size == limit) {
             throw new MalformedRequest("more than " + limit + " " + plural);
         }
-        if (size == items.size()) {
-            items.add(factory.get());
+        if (size == items.length) {
+            grow();
         }
-        T item = items.get(size++);
-        item.clear();
-        return item;
+        return get(size++);
     }
 
     void removeLast() {
@@ -51,9 +48,16 @@ public final class Pool<T extends Pool.Item> {
     }
 
     void clear() {
-        if (items.size() > MAX_KEPT) {
-            items.subList(MAX_KEPT, items.size()).clear();
+        if (size > MAX_KEPT) {
+            items = Arrays.copyOf(items, MAX_KEPT);
         }
         size = 0;
+    }
+
+    private void grow() {
+        items = Arrays.copyOf(items, size + 1 + size / 4);
+        for (int i = size; i < items.length; i++) {
+            items[i] = factory.get();
+        }
     }
 }

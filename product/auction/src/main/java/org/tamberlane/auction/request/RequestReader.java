@@ -6,12 +6,12 @@ import org.tamberlane.auction.json.MalformedRequest;
 
 /** Reads bodies into one reused {@link BidRequest}. Belongs to one thread. */
 public final class RequestReader {
-    private final BidRequest request = new BidRequest();
     private final Effort effort = new Effort();
     private final JsonValues body = new JsonValues(effort);
     private final JsonValues embedded = new JsonValues(effort);
+    private final BidRequest request = new BidRequest(body);
 
-    /** What was last read. It does not refer to the body's bytes. */
+    /** What was last read. Parts of it are decoded when they are asked for, so the body's bytes must not have changed. */
     public BidRequest request() {
         return request;
     }
@@ -30,5 +30,6 @@ public final class RequestReader {
         } catch (Effort.Exhausted e) {
             request.abandon();
         }
+        effort.allow(Long.MAX_VALUE); // What is left to decode is short.
     }
 }

@@ -6,7 +6,7 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 
 /** One part that a native slot asks for. */
-public final class WantedAsset implements Pool.Item {
+public final class WantedAsset {
     /** The sorts of asset. We never supply video, nor an asset without an id to answer under. */
     public enum Sort {
         TITLE,
@@ -29,8 +29,7 @@ public final class WantedAsset implements Pool.Item {
     public int minWidth;
     public int minHeight;
 
-    @Override
-    public void clear() {
+    private void clear() {
         mimes.clear();
         sort = Sort.OTHER;
         id = -1;
@@ -44,6 +43,7 @@ public final class WantedAsset implements Pool.Item {
     }
 
     void read(JsonValues in) {
+        clear();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.ID -> id = in.integer(-1);

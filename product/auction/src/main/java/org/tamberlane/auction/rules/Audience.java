@@ -109,7 +109,7 @@ public final class Audience {
                 case PROVIDERS_SEGMENTS -> context.segments.withProviders().containsAny(words, from, to);
                 case CITIES -> has(words, from, to, context.place().city);
                 case REGIONS -> context.place().regions.containsAny(words, from, to);
-                case CATEGORIES -> context.pageCategories.codes.containsAny(words, from, to);
+                case CATEGORIES -> context.page.categories().codes.containsAny(words, from, to);
                 case COUNTRIES -> has(words, from, to, context.place().country);
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange);
@@ -117,17 +117,20 @@ public final class Audience {
                 case SCHEDULE -> Schedule.allows(words, clause, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
-                case NO_CATEGORY -> !context.pageCategories.anyStated();
+                case NO_CATEGORY -> !context.page.categories().anyStated();
                 case BLOCKED_CATEGORIES ->
-                    context.pageCategories.canBeJudged() && !context.pageCategories.codes.containsAny(words, from, to);
-                case BLOCKED_PUBLIC_CATEGORIES -> !blocksAny(words, from, to, context.pageCategories.list.categories());
+                    context.page.categories().canBeJudged()
+                            && !context.page.categories().codes.containsAny(words, from, to);
+                case BLOCKED_PUBLIC_CATEGORIES ->
+                    !blocksAny(words, from, to, context.page.categories().list.categories());
                 case BLOCKED_SEGMENTS ->
                     context.showsAllSegments() && !context.segments.ids.containsAny(words, from, to);
                 case BLOCKED_PROVIDERS_SEGMENTS ->
                     context.showsAllSegments()
                             && !context.segments.withProviders().containsAny(words, from, to);
                 case BLOCKED_PROPERTIES ->
-                    !context.hidesSite && !context.blockableProperties.containsAny(words, from, to);
+                    !context.page.hidesSite()
+                            && !context.page.blockableProperties().containsAny(words, from, to);
                 default -> throw new IllegalStateException("not an audience's clause");
             };
             if (!holds) {

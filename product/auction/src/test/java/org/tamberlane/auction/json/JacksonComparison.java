@@ -8,10 +8,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Holds the reader to Jackson: both must accept the same documents, and see the same things in them. */
@@ -21,8 +19,7 @@ public final class JacksonComparison {
     /** Jackson stops at half a surrogate pair in a name, which JSON's grammar allows and the reader skips. */
     private static final List<String> NO_VERDICT = List.of("no verdict");
 
-    private static final Set<String> KNOWN_NAMES =
-            Set.copyOf(FieldNames.NAMES.values());
+    private static final Set<String> KNOWN_NAMES = Set.copyOf(FieldNames.NAMES.values());
     private static final JsonFactory JACKSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -34,9 +31,12 @@ public final class JacksonComparison {
 
     private static final Effort EFFORT = new Effort();
 
-    /** Each has read every earlier document, broken ones too. */
-    private static final List<JsonValues> READERS =
-            List.of(new JsonValues(EFFORT, Sweeps.best()), new JsonValues(EFFORT, new PlainSweeps()));
+    /** Has read every earlier document, broken ones too. */
+    private static final JsonValues READER = new JsonValues(EFFORT);
+
+    private static final List<Sweeps> SWEEPS = Stream.concat(
+                    Stream.of(new PlainSweeps()), VectorSweeps.slowestFirst().stream())
+            .toList();
 
     private JacksonComparison() {}
 
@@ -52,8 +52,9 @@ public final class JacksonComparison {
             padded[i] = (byte) "\"}\\ 0\n]".charAt((i + document.length) % 7);
         }
         System.arraycopy(document, 0, padded, 3, document.length);
-        for (JsonValues reader : READERS) {
-            for (List<String> seen : List.of(byReader(reader, document, 0, document.length), byReader(reader, padded, 3, document.length))) {
+        for (Sweeps sweeps : SWEEPS) {
+            for (List<String> seen : List.of(
+                    byReader(sweeps, document, 0, document.length), byReader(sweeps, padded, 3, document.length))) {
                 if (!seen.equals(expected)) {
                     throw new AssertionError("Jackson saw " + expected + " but the reader saw " + seen + " in "
                             + new String(document, UTF_8));
@@ -65,23 +66,23 @@ public final class JacksonComparison {
 
     /** The values under known fields, on which the two agree once {@link #check} has passed. */
     public static List<String> scalars(byte[] document) {
-        return byReader(READERS.getFirst(), document, 0, document.length).stream()
+        return byReader(SWEEPS.getLast(), document, 0, document.length).stream()
                 .filter(seen -> seen.startsWith("="))
                 .map(seen -> seen.substring(1))
                 .toList();
     }
 
-    private static List<String> byReader(JsonValues reader, byte[] bytes, int offset, int length) {
+    private static List<String> byReader(Sweeps sweeps, byte[] bytes, int offset, int length) {
         List<String> seen = new ArrayList<>();
         EFFORT.allow(Long.MAX_VALUE);
         try {
-            if (!reader.openObject(bytes, offset, length)) {
+            if (!READER.openObject(sweeps, bytes, offset, length)) {
                 return MALFORMED;
             }
         } catch (MalformedRequest e) {
             return MALFORMED;
         }
-        walk(reader, seen);
+        walk(READER, seen);
         return seen;
     }
 

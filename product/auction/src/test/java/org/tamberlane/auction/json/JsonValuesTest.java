@@ -3,14 +3,11 @@ package org.tamberlane.auction.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the reader to Jackson, with vectors and without. */
 class JsonValuesTest {
@@ -27,7 +24,22 @@ class JsonValuesTest {
             "private_auctions",
             "private_auction_and_much_more");
     private static final List<String> SCALARS = List.of(
-            "0", "7", "10", "123456789", "0.5", "-0.05", "3.1415926535", "1e-07", "-1", "2E+3", "true", "false", "null", "\"\"", "\"a\\\"b\"", "\"},{\\\\\"");
+            "0",
+            "7",
+            "10",
+            "123456789",
+            "0.5",
+            "-0.05",
+            "3.1415926535",
+            "1e-07",
+            "-1",
+            "2E+3",
+            "true",
+            "false",
+            "null",
+            "\"\"",
+            "\"a\\\"b\"",
+            "\"},{\\\\\"");
     private static final String STRAY = "{}[],:\"\\ 0;?e.-n\0";
 
     private final Random random = new Random(1);
@@ -83,15 +95,12 @@ class JsonValuesTest {
     }
 
     @Test
-    void theTestsRunOnVectors() {
-        assertThat(Sweeps.best()).isInstanceOf(VectorSweeps.class);
-    }
-
-    @Test
     void judgesEachValueWhereverItStraddlesABlockOrAWindow() {
-        String valid = "0|-0|10|0.0|-12.5|1.0000000001|1e5|1E+05|true|null|[]|{}|[[],{}]|{\"w\":{\"h\":1}}|\"\\\\\"|\"\\\"\\u00e9\"";
-        String invalid = "00|-01|1.|.5|-|1-|1.2.3|1.0000000001.1|1 2|1. 5|- 1|1e|+1|tru|t rue|nulll|[}|{]|[1,]|[,]|{\"w\"}"
-                + "|{\"w\":1,2}|[\"w\":1]|{\"w\":[],1}|{\"w\":1:2}|\"\"\"\"|\"\\x\"|\"\\u12\"|\"\\\"|\\|1]}{\"w\":[1";
+        String valid =
+                "0|-0|10|0.0|-12.5|1.0000000001|1e5|1E+05|true|null|[]|{}|[[],{}]|{\"w\":{\"h\":1}}|\"\\\\\"|\"\\\"\\u00e9\"";
+        String invalid =
+                "00|-01|1.|.5|-|1-|1.2.3|1.0000000001.1|1 2|1. 5|- 1|1e|+1|tru|t rue|nulll|[}|{]|[1,]|[,]|{\"w\"}"
+                        + "|{\"w\":1,2}|[\"w\":1]|{\"w\":[],1}|{\"w\":1:2}|\"\"\"\"|\"\\x\"|\"\\u12\"|\"\\\"|\\|1]}{\"w\":[1";
         for (int shift = 0; shift < 2 * Sweeps.BLOCK; shift++) {
             for (String value : (valid + "|" + invalid).split("\\|")) {
                 assertThat(isJson("{\"ext\":[1" + "0".repeat(shift) + "," + value + "]}"))

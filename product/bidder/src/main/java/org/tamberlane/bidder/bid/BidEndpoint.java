@@ -59,10 +59,7 @@ public final class BidEndpoint {
     private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(
-                    body.array(),
-                    body.arrayOffset() + body.position(),
-                    body.remaining());
+            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;

@@ -1,0 +1,107 @@
+package org.tamberlane.auction.request;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.key.OwnCodes;
+import org.tamberlane.auction.key.Sites;
+
+/** What only some campaigns ask about the site, app or screen. It is read from the body when the first one does. */
+public final class Page {
+    /** Longer objects are read at once, since only they can pass a limit, which must be known before matching. */
+    private static final int MAX_DEFERRED_BYTES = 2048;
+
+    private final JsonValues in;
+    private final IntArrayList positions = new IntArrayList();
+    private final Sites sites = new Sites();
+    private final KeySet blockableProperties = new KeySet();
+    private final PageCategories categories = new PageCategories();
+    private OwnCodes ownCodes = OwnCodes.NONE;
+    private int bytes;
+    private boolean hostsRead;
+    private boolean categoriesRead;
+    private boolean hidesSite;
+
+    Page(JsonValues in) {
+        this.in = in;
+    }
+
+    /** What a block list is held against: the domain or bundle, the page's host and their parent domains. */
+    public KeySet blockableProperties() {
+        if (!hostsRead) {
+            readHosts();
+        }
+        return blockableProperties;
+    }
+
+    /** Whether the page is a copy that does not say whose. */
+    public boolean hidesSite() {
+        blockableProperties();
+        return hidesSite;
+    }
+
+    public PageCategories categories() {
+        if (!categoriesRead) {
+            readCategories();
+        }
+        categories.list.setOwnCodes(ownCodes);
+        return categories;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void setOwnCodes(OwnCodes ofExchange) {
+        if (ownCodes != ofExchange) {
+            ownCodes = ofExchange;
+        }
+    }
+
+    void clear() {
+        positions.clear();
+        bytes = 0;
+        hostsRead = false;
+        categoriesRead = false;
+    }
+
+    /** For an object that has just been passed. */
+    void add(int position) {
+        positions.add(position);
+        bytes += in.bytesSince(position);
+    }
+
+    /** After the whole request has been passed. */
+    void finish() {
+        if (bytes > MAX_DEFERRED_BYTES) {
+            readHosts();
+            readCategories();
+        }
+    }
+
+    private void readHosts() {
+        hostsRead = true;
+        hidesSite = false;
+        blockableProperties.clear();
+        for (int i = 0; i < positions.size(); i++) {
+            in.returnTo(positions.getInt(i));
+            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+                switch (field) {
+                    case Field.DOMAIN, Field.PAGE ->
+                        hidesSite |= !sites.addBlockable(CommonValues.readName(in, Kind.PROPERTY), blockableProperties);
+                    case Field.BUNDLE ->
+                        blockableProperties.add(Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY)));
+                    default -> in.skip();
+                }
+            }
+        }
+    }
+
+    private void readCategories() {
+        categoriesRead = true;
+        categories.clear();
+        for (int i = 0; i < positions.size(); i++) {
+            in.returnTo(positions.getInt(i));
+            categories.read(in);
+        }
+    }
+}
