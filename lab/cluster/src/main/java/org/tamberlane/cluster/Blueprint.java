@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.Durations;
+import org.tamberlane.command.Ports;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;

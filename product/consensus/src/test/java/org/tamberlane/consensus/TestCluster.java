@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
@@ -36,6 +34,7 @@ import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.tamberlane.command.Ports;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Five replicas, a to e, of one shard in this process, on real sockets and files. */
@@ -43,9 +42,7 @@ final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
     static final String[] ALL = {"a", "b", "c", "d", "e"};
 
-    /** Below the kernel's range for outgoing connections, which could take a stopped replica's port. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 50) * 100);
+    private static final Ports PORTS = new Ports();
 
     final Map<String, String> members = new TreeMap<>();
     long snapshotEveryBytes = Long.MAX_VALUE;
@@ -75,14 +72,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void addMember(String name) {
-        while (true) {
-            try (ServerSocket free = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-                members.put(name, "127.0.0.1:" + free.getLocalPort());
-                return;
-            } catch (IOException _) {
-                // Taken; try the next.
-            }
-        }
+        members.put(name, "127.0.0.1:" + PORTS.take());
     }
 
     TestCluster found() throws IOException {

@@ -1,6 +1,7 @@
 package org.tamberlane.ledger;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ import org.tamberlane.status.Traffic;
 
 /** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
 public final class Ledger implements Service {
+    /** Brokers send a leader much that can wait for its next entry, so its links are served in turns. */
+    private static final Duration LEADERS_TURN = Duration.ofMillis(20);
+
     private final Replica<List<Result>> replica;
     private final AdminApi admin;
     private final FormatUpgrade upgrade;
@@ -94,6 +98,8 @@ public final class Ledger implements Service {
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
         peers.onMessage((peer, message) -> endpoints.get(message.shard()).receive(peer, message));
+        Runnable setTurn = () -> node.links().takeTurns(leadsAny() ? LEADERS_TURN : Duration.ZERO);
+        shards.forEach(shard -> shard.log().onNewLeader(setTurn));
         metrics.watch(shards, replica);
         var replicas = new Replicas(() -> NodeReport.of(node, Traffic.NONE), replica::reachablePeers, this::leaders);
         admin = new AdminApi(shards, node::fleet, replicas);
@@ -133,6 +139,10 @@ public final class Ledger implements Service {
         return call.kind() == PeerCall.Kind.FORMATS
                 ? upgrade.answer()
                 : shards.get(call.shard()).answer(call);
+    }
+
+    private boolean leadsAny() {
+        return shards.stream().anyMatch(shard -> shard.log().electedTerm().isPresent());
     }
 
     private List<String> leaders() {

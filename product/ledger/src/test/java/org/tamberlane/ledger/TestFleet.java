@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,10 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.tamberlane.command.Ports;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
@@ -37,9 +36,7 @@ final class TestFleet implements AutoCloseable {
     static final int SHARDS = 2;
 
     private static final long SNAPSHOT_EVERY_BYTES = 2 << 20;
-    /** Below the kernel's range for outgoing connections, which could take a stopped node's port. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(15_000 + (int) (ProcessHandle.current().pid() % 50) * 100);
+    private static final Ports PORTS = new Ports();
 
     private final Path file;
     private final Map<String, String> portsByName = new HashMap<>();
@@ -64,7 +61,7 @@ final class TestFleet implements AutoCloseable {
                                 portsByName.computeIfAbsent(
                                         name,
                                         _ -> "http_port: %d, link_port: %d, raft_port: %d"
-                                                .formatted(freePort(), freePort(), freePort()))))
+                                                .formatted(PORTS.take(), PORTS.take(), PORTS.take()))))
                 .collect(Collectors.joining(", "));
         Files.writeString(file, """
                 version: 1
@@ -172,15 +169,5 @@ final class TestFleet implements AutoCloseable {
             throw thrown.getFirst();
         }
         return out.toString();
-    }
-
-    private static int freePort() {
-        while (true) {
-            try (ServerSocket free = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-                return free.getLocalPort();
-            } catch (IOException _) {
-                // Taken; try the next.
-            }
-        }
     }
 }

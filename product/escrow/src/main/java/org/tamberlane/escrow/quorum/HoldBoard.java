@@ -110,6 +110,13 @@ final class HoldBoard {
         return List.copyOf(lastNanosByMembers.keySet());
     }
 
+    List<String> everyMember(ReplicaView view, long nowNanos) {
+        List<List<String>> lists = memberLists(view, nowNanos);
+        return lists.size() == 1
+                ? lists.getFirst()
+                : lists.stream().flatMap(List::stream).distinct().toList();
+    }
+
     private void forgetOld(long nowNanos) {
         while (!entryById.isEmpty() && nowNanos - entryById.firstEntry().getValue().lastNanos >= MEMORY_NANOS) {
             entryByPlace.remove(entryById.pollFirstEntry().getValue().place());

@@ -10,7 +10,11 @@ final class Majorities {
 
     static boolean agree(Collection<List<String>> memberLists, Predicate<String> agrees) {
         for (List<String> members : memberLists) {
-            if (members.stream().filter(agrees).count() <= members.size() / 2) {
+            int agreeing = 0;
+            for (String member : members) {
+                agreeing += agrees.test(member) ? 1 : 0;
+            }
+            if (agreeing <= members.size() / 2) {
                 return false;
             }
         }

@@ -135,13 +135,14 @@ public final class ReplicaEndpoint {
         if (pending.needsTelling(self, nowNanos)) {
             pending.hear(self, note(hold, nowNanos), nowNanos);
         }
-        List<String> untold = board.memberLists(view.get(), nowNanos).stream()
-                .flatMap(List::stream)
-                .distinct()
-                .filter(replica -> !replica.equals(self) && pending.needsTelling(replica, nowNanos))
-                .toList();
-        untold.forEach(replica -> links.send(replica, hold));
-        if (untold.isEmpty() && hold.settledAt() != null) {
+        boolean allKnow = true;
+        for (String replica : board.everyMember(view.get(), nowNanos)) {
+            if (!replica.equals(self) && pending.needsTelling(replica, nowNanos)) {
+                links.send(replica, hold);
+                allKnow = false;
+            }
+        }
+        if (allKnow && hold.settledAt() != null) {
             pendingById.remove(pending.id());
         }
     }

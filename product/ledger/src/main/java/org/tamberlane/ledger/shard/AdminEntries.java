@@ -1,86 +1,106 @@
 package org.tamberlane.ledger.shard;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CommandCheck;
 
 /**
- * Appends admins' commands on the leader, in entries of their own, so that they wait behind no notices. An entry costs the
- * replicas far more than an edit in it does, so small edits that come close together share one.
+ * Admins' commands that wait for the leader's thread. An entry costs the replicas far more than an edit in it does, so
+ * small edits that come close together go at the front of the leader's own next entry. Any thread may submit.
  */
 final class AdminEntries {
-    private static final Duration GAP = Duration.ofMillis(60);
+    /** After this long with no edit, the next gets an entry at once. It is a little more than the leader's own gap. */
+    private static final long QUIET_NANOS = Duration.ofMillis(110).toNanos();
 
     /** A larger edit is worth an entry. */
     private static final int SMALL_BYTES = 16 << 10;
 
     private static final int MOST_IN_AN_ENTRY = 200;
 
-    private record Waiting(Command command, CompletableFuture<Result> result) {}
+    record Waiting(Command command, CompletableFuture<Result> result) {}
 
     private final ShardBooks books;
-    private final Function<List<Command>, CompletableFuture<List<Result>>> append;
-    private final ScheduledExecutorService thread;
-    private final Batcher<Waiting> small;
+    private final Runnable wake;
+    private final Queue<Waiting> small = new ConcurrentLinkedQueue<>();
+    private final Queue<Waiting> large = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isFirstSinceTaken = new AtomicBoolean(true);
+    private long takenNanos = System.nanoTime() - QUIET_NANOS;
 
-    AdminEntries(ShardBooks books, Function<List<Command>, CompletableFuture<List<Result>>> append) {
+    AdminEntries(ShardBooks books, Runnable wake) {
         this.books = books;
-        this.append = append;
-        thread = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().daemon().name("edits-" + books.shard()).factory());
-        small = new Batcher<>(
-                thread,
-                GAP,
-                batch -> batch.stream()
-                        .gather(Gatherers.windowFixed(MOST_IN_AN_ENTRY))
-                        .forEach(this::commit));
+        this.wake = wake;
     }
 
     /** Never waits. {@code bytes} is the command's size in the log. */
     CompletableFuture<Result> submit(Command command, int bytes) {
         var waiting = new Waiting(command, new CompletableFuture<>());
-        try {
-            if (command instanceof Command.Edit && bytes <= SMALL_BYTES) {
-                small.add(waiting);
-            } else {
-                thread.execute(() -> commit(List.of(waiting)));
-            }
-        } catch (RejectedExecutionException e) {
-            waiting.result.completeExceptionally(e);
+        boolean isSmall = command instanceof Command.Edit && bytes <= SMALL_BYTES;
+        (isSmall ? small : large).add(waiting);
+        if (!isSmall || isFirstSinceTaken.getAndSet(false)) {
+            wake.run();
         }
         return waiting.result;
     }
 
-    void close() {
-        thread.shutdown();
+    /** When waiting edits are due an entry of their own, if that is before {@code latestNanos}. */
+    long dueNanos(long latestNanos) {
+        long dueNanos = large.isEmpty() ? takenNanos + QUIET_NANOS : takenNanos;
+        return (small.isEmpty() && large.isEmpty()) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
     }
 
-    private void commit(List<Waiting> batch) {
+    /** Empty, or one command that needs an entry of its own. */
+    List<Waiting> takeLarge() {
+        return take(large, 1);
+    }
+
+    /** Empty unless the edits are due, or have an entry to join. */
+    List<Waiting> takeSmall(boolean haveAnEntry, long nowNanos) {
+        if (small.isEmpty() || (!haveAnEntry && nowNanos - takenNanos < QUIET_NANOS)) {
+            return List.of();
+        }
+        isFirstSinceTaken.set(true);
+        List<Waiting> taken = take(small, MOST_IN_AN_ENTRY);
+        takenNanos = taken.size() < MOST_IN_AN_ENTRY ? nowNanos : nowNanos - QUIET_NANOS;
+        return taken;
+    }
+
+    void refuseAll() {
+        isFirstSinceTaken.set(true);
+        for (Queue<Waiting> queue : List.of(small, large)) {
+            for (Waiting next = queue.poll(); next != null; next = queue.poll()) {
+                next.result.completeExceptionally(new IOException("this replica does not lead the shard"));
+            }
+        }
+    }
+
+    /** {@code results} are those of an entry that starts with these commands. */
+    static void answer(List<Waiting> taken, @Nullable List<Result> results, @Nullable Throwable failure) {
+        for (int i = 0; i < taken.size(); i++) {
+            if (results == null) {
+                taken.get(i).result.completeExceptionally(failure);
+            } else {
+                // An entry that can't be read has one result, its refusal.
+                taken.get(i).result.complete(results.get(Math.min(i, results.size() - 1)));
+            }
+        }
+    }
+
+    private List<Waiting> take(Queue<Waiting> queue, int most) {
         List<Waiting> sound = new ArrayList<>();
-        for (Waiting each : batch) {
-            books.withBooks(now -> CommandCheck.whyRefused(each.command, now.state()))
-                    .ifPresentOrElse(reason -> each.result.complete(new Result.Refused(reason)), () -> sound.add(each));
+        while (sound.size() < most && !queue.isEmpty()) {
+            Waiting next = queue.remove();
+            books.withBooks(now -> CommandCheck.whyRefused(next.command, now.state()))
+                    .ifPresentOrElse(reason -> next.result.complete(new Result.Refused(reason)), () -> sound.add(next));
         }
-        if (!sound.isEmpty()) {
-            var _ = append.apply(sound.stream().map(Waiting::command).toList()).whenComplete((results, failure) -> {
-                for (int i = 0; i < sound.size(); i++) {
-                    if (failure == null) {
-                        // An entry that can't be read has one result, its refusal.
-                        sound.get(i).result.complete(results.get(Math.min(i, results.size() - 1)));
-                    } else {
-                        sound.get(i).result.completeExceptionally(failure);
-                    }
-                }
-            });
-        }
+        return sound;
     }
 }

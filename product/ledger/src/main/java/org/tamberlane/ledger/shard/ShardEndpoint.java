@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.ReplicatedLog;
@@ -42,6 +44,10 @@ public final class ShardEndpoint {
     private final ReplicaEndpoint endpoint;
     private final ScheduledExecutorService thread;
     private final Batcher<Awaited> awaited;
+
+    /** Not a monitor, from which the JDK frees a virtual thread by way of a third thread. */
+    private final Lock lock = new ReentrantLock();
+
     private boolean isTicking;
 
     /** @param startNanos when this process took the data folder */
@@ -78,21 +84,28 @@ public final class ShardEndpoint {
         this.thread = node.links().thread();
     }
 
-    public synchronized void receive(String peer, Message message) {
-        endpoint.receive(peer, message, System.nanoTime());
+    public void receive(String peer, Message message) {
+        run(nowNanos -> endpoint.receive(peer, message, nowNanos));
     }
 
     /** The edit shares the endpoint's state, so use it only through {@link #run}. */
-    synchronized PendingEdit begin(EditScope scope, Runnable onProgress) {
-        var edit = new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
-        tickIfNeeded();
-        return edit;
+    PendingEdit begin(EditScope scope, Runnable onProgress) {
+        lock.lock();
+        try {
+            return new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
+        } finally {
+            unlock();
+        }
     }
 
-    /** Gives the step the time. */
-    synchronized void run(LongConsumer step) {
-        step.accept(System.nanoTime());
-        tickIfNeeded();
+    /** Takes a step under the lock, and gives it the time. */
+    void run(LongConsumer step) {
+        lock.lock();
+        try {
+            step.accept(System.nanoTime());
+        } finally {
+            unlock();
+        }
     }
 
     /** Looks at the edit every so often, until its caller has been answered. */
@@ -102,11 +115,11 @@ public final class ShardEndpoint {
         }
     }
 
-    private synchronized void advance(List<Awaited> edits) {
-        for (Awaited each : edits) {
+    private void advance(List<Awaited> edits) {
+        run(_ -> edits.forEach(each -> {
             each.edit.advance();
             advanceUntil(each.done, each.edit);
-        }
+        }));
     }
 
     /** The leader's name, if it is this replica or this replica hears it and has a link to it. */
@@ -115,10 +128,19 @@ public final class ShardEndpoint {
         return view().leader();
     }
 
-    private synchronized void tick() {
-        isTicking = false;
-        endpoint.tick(System.nanoTime());
-        tickIfNeeded();
+    private void tick() {
+        run(nowNanos -> {
+            isTicking = false;
+            endpoint.tick(nowNanos);
+        });
+    }
+
+    private void unlock() {
+        try {
+            tickIfNeeded();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void tickIfNeeded() {

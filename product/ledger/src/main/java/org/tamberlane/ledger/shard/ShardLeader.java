@@ -1,7 +1,7 @@
 package org.tamberlane.ledger.shard;
 
-import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +26,7 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.ledger.wins.WinFinder;
 
-/** Runs the books' {@link Leader} for as long as this replica leads the shard, on a thread of its own. */
+/** Runs the books' {@link Leader} for as long as this replica leads the shard, on the one thread that appends to the log. */
 public final class ShardLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
 
@@ -64,7 +64,7 @@ public final class ShardLeader {
         this.books = books;
         this.log = log;
         this.winFinder = new WinFinder(books.winLog());
-        this.adminEntries = new AdminEntries(books, this::appendInOffice);
+        this.adminEntries = new AdminEntries(books, alarms::release);
         this.brokers = brokers;
         this.commitSeconds = commitSeconds;
     }
@@ -78,6 +78,7 @@ public final class ShardLeader {
                     var _ = alarms.tryAcquire(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
                     alarms.drainPermits();
                 }
+                adminEntries.refuseAll();
             } catch (InterruptedException | RuntimeException | Error e) {
                 onFailure.accept(e);
             }
@@ -96,20 +97,13 @@ public final class ShardLeader {
 
     public void close() {
         closed = true;
-        adminEntries.close();
         office = null;
+        alarms.release();
     }
 
     /** Commits an admin's command of this size, and never waits. */
     CompletableFuture<Result> submit(Command command, int bytes) {
         return adminEntries.submit(command, bytes);
-    }
-
-    private CompletableFuture<List<Result>> appendInOffice(List<Command> entry) {
-        Office held = office;
-        return held == null
-                ? CompletableFuture.failedFuture(new IOException("this replica does not lead the shard"))
-                : append(held.term(), books.encode(entry));
     }
 
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */
@@ -124,31 +118,48 @@ public final class ShardLeader {
         Office held = holdOffice();
         if (term.isEmpty()) {
             inbox.clear();
+        }
+        if (held == null) {
+            adminEntries.refuseAll();
             return;
         }
 
-        if (held != null) {
-            appendNextEntry(held);
-        }
+        append(held, adminEntries.takeLarge(), List.of());
+        List<Command> own = books.withBooks(_ -> nextEntry(held));
+        append(held, adminEntries.takeSmall(!own.isEmpty(), System.nanoTime()), own);
+        nextTickNanos = adminEntries.dueNanos(nextTickNanos);
     }
 
-    private void appendNextEntry(Office held) {
-        List<Command> entry = books.withBooks(_ -> nextEntry(held));
-        if (!entry.isEmpty()) {
-            byte[] bytes = books.encode(entry);
-            if (bytes.length >= BUSY_BYTES) {
-                nextTickNanos = Math.min(nextTickNanos, System.nanoTime() + BUSY_POLL_NANOS);
-            }
-            var _ = append(held.term(), bytes)
-                    .whenComplete((results, failure) -> books.withBooks(_ -> {
-                        if (failure == null) {
-                            held.leader().applied(results);
-                        } else {
-                            held.leader().failed();
-                        }
-                        return held;
-                    }));
+    /** Makes one entry of admins' commands and the leader's own, if there are any. */
+    private void append(Office held, List<AdminEntries.Waiting> admins, List<Command> own) {
+        List<Command> entry = new ArrayList<>();
+        admins.forEach(waiting -> entry.add(waiting.command()));
+        entry.addAll(own);
+        if (entry.isEmpty()) {
+            return;
         }
+        byte[] bytes = books.encode(entry);
+        if (bytes.length > ReplicatedLog.MAX_ENTRY_BYTES && !admins.isEmpty() && !own.isEmpty()) {
+            append(held, admins, List.of());
+            append(held, List.of(), own);
+            return;
+        }
+        if (bytes.length >= BUSY_BYTES) {
+            nextTickNanos = Math.min(nextTickNanos, System.nanoTime() + BUSY_POLL_NANOS);
+        }
+        var _ = append(held.term(), bytes).whenComplete((results, failure) -> {
+            if (!own.isEmpty()) {
+                books.withBooks(_ -> {
+                    if (failure == null) {
+                        held.leader().applied(results);
+                    } else {
+                        held.leader().failed();
+                    }
+                    return held;
+                });
+            }
+            AdminEntries.answer(admins, results, failure);
+        });
     }
 
     private List<Command> nextEntry(Office held) {

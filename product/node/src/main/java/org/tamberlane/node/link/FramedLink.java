@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.port.Turns;
 import org.tamberlane.node.tls.CertificateNames;
 
 /**

@@ -21,6 +21,7 @@ import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.port.Port;
+import org.tamberlane.node.port.Turns;
 import org.tamberlane.node.tls.NodeCertificate;
 
 /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
+import org.tamberlane.node.port.Turns;
 
 /**
  * Sends heartbeats, and closes a connection that has gone silent. Left alone, TCP would back off for longer the longer

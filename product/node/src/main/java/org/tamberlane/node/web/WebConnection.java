@@ -29,6 +29,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,6 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.port.Port;
+import org.tamberlane.node.port.Turns;
 
 /** Turns what Netty decodes on one connection into blocking calls, one request after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
@@ -65,15 +67,19 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final ConnectionLimit.Place place;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private final AtomicInteger requestsWaiting = new AtomicInteger();
+    private final Turns turns;
     private boolean ended;
+    private volatile boolean isInCall;
+    private volatile long restedNanos = System.nanoTime();
 
-    private WebConnection(Channel channel, ConnectionLimit.Place place) {
+    private WebConnection(Channel channel, ConnectionLimit.Place place, Turns turns) {
+        this.turns = turns;
         this.channel = channel;
         this.place = place;
     }
 
-    static void serve(Channel channel, ConnectionLimit.Place place, WebServer.Handler handler) {
-        var connection = new WebConnection(channel, place);
+    static void serve(Channel channel, ConnectionLimit.Place place, Turns turns, WebServer.Handler handler) {
+        var connection = new WebConnection(channel, place, turns);
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(HEAD_BYTES)
                 .setMaxHeaderSize(HEAD_BYTES)
@@ -82,6 +88,10 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
         channel.pipeline().addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), connection);
         Thread.startVirtualThread(() -> connection.answerAll(handler));
+        Future<?> idleCheck = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        connection::endIfIdle, IDLE.toSeconds(), IDLE.toSeconds() / 3, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> idleCheck.cancel(false));
     }
 
     @Override
@@ -91,6 +101,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else if (decoded instanceof HttpRequest request) {
             offer(requestsWaiting.incrementAndGet() > MOST_REQUESTS_WAITING ? new End(false) : new Head(request));
         } else if (decoded instanceof HttpContent piece) {
+            if (!(piece instanceof LastHttpContent)) {
+                turns.onBulk();
+            }
             offer(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
         }
     }
@@ -114,7 +127,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Waits for the next piece of the body. */
     Piece read() throws IOException {
-        if (take(Long.MAX_VALUE) instanceof Piece piece) {
+        if (take() instanceof Piece piece) {
             return piece;
         }
         throw new EOFException("the request's body broke off");
@@ -128,8 +141,11 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Waits while the client is behind. */
     void send(HttpObject part) throws IOException {
         ChannelFuture sent = channel.writeAndFlush(part);
-        if (!channel.isWritable() && !sent.awaitUninterruptibly().isSuccess()) {
-            throw new IOException("the client has gone", sent.cause());
+        if (!channel.isWritable()) {
+            turns.onBulk();
+            if (!sent.awaitUninterruptibly().isSuccess()) {
+                throw new IOException("the client has gone", sent.cause());
+            }
         }
     }
 
@@ -139,6 +155,12 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     void hangUp() {
         Port.closeAtOnce(channel);
+    }
+
+    private void endIfIdle() {
+        if (!isInCall && System.nanoTime() - restedNanos >= IDLE.toNanos()) {
+            offer(new End(false));
+        }
     }
 
     private void offer(Part part) {
@@ -154,16 +176,16 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(parts.size() < MOST_PARTS_WAITING);
     }
 
-    private Part take(long patienceNanos) throws IOException {
+    private Part take() throws IOException {
         try {
-            Part part = parts.poll(patienceNanos, TimeUnit.NANOSECONDS);
+            Part part = parts.take();
             if (parts.size() == MOST_PARTS_WAITING / 2) {
                 channel.eventLoop().execute(this::setReading);
             }
             if (part instanceof End) {
                 parts.add(part);
             }
-            return part == null ? new End(false) : part;
+            return part;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
@@ -174,6 +196,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             while (answerNext(handler)) {
                 place.rest();
+                restedNanos = System.nanoTime();
+                isInCall = false;
             }
         } catch (IOException e) {
             LOG.debug("A connection broke off", e);
@@ -189,7 +213,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Returns whether another request may follow. */
     private boolean answerNext(WebServer.Handler handler) throws IOException {
-        Part next = take(IDLE.toNanos());
+        Part next = take();
+        isInCall = true;
         if (!(next instanceof Head(HttpRequest head))) {
             return next.equals(new End(true)) && refuse();
         }

@@ -2,18 +2,20 @@ package org.tamberlane.node.web;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.port.Port;
+import org.tamberlane.node.port.Turns;
 
 /** The HTTP/1.1 server behind the status pages and the admin API. Each connection's requests run on a virtual thread. */
 public final class WebServer implements AutoCloseable {
@@ -22,6 +24,13 @@ public final class WebServer implements AutoCloseable {
         void handle(WebRequest request) throws IOException;
     }
 
+    /** With this many calls under way, the thread serves them in turns. Most are then edits that wait for a commit. */
+    private static final int CROWD = 32;
+
+    private static final Duration TURN = Duration.ofMillis(10);
+
+    private final Turns turns = new Turns();
+    private final AtomicInteger calls = new AtomicInteger();
     private final @Nullable SslContext tls;
     private final ConnectionLimit limit;
 
@@ -29,7 +38,7 @@ public final class WebServer implements AutoCloseable {
     private final Map<String, Handler> handlersByPrefix = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
     private final EventLoopGroup loop =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("web", true), NioIoHandler.newFactory());
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("web", true), turns);
 
     public WebServer(@Nullable SslContext tls, ConnectionLimit limit) {
         this.tls = tls;
@@ -47,13 +56,26 @@ public final class WebServer implements AutoCloseable {
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
-            WebConnection.serve(channel, place, this::route);
+            WebConnection.serve(channel, place, turns, this::serve);
         });
     }
 
     @Override
     public void close() {
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private void serve(WebRequest request) throws IOException {
+        count(1);
+        try {
+            route(request);
+        } finally {
+            count(-1);
+        }
+    }
+
+    private void count(int more) {
+        turns.setLength(calls.addAndGet(more) >= CROWD ? TURN : Duration.ZERO);
     }
 
     private void route(WebRequest request) throws IOException {

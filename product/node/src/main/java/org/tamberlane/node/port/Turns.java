@@ -1,4 +1,4 @@
-package org.tamberlane.node.link;
+package org.tamberlane.node.port;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -9,12 +9,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has the links' thread wake at fixed times, and not for each packet or timer. A wake-up costs more than most messages
- * do, so a turn serves all that have come meanwhile. Bulk transfers would crawl that way, so they suspend it.
+ * Has a Netty thread wake at fixed times, and not for each packet or timer. A wake-up costs more than most messages
+ * do, so a turn serves all that have come meanwhile. Work from another thread starts a turn at once. Bulk transfers
+ * would crawl that way, so they suspend it.
  */
-final class Turns implements IoHandlerFactory {
+public final class Turns implements IoHandlerFactory {
     /** About as much as a socket's buffer is sure to hold. */
     private static final int BULK_BYTES = 64 << 10;
 
@@ -39,14 +41,18 @@ final class Turns implements IoHandlerFactory {
     private volatile long bulkNanos = System.nanoTime();
 
     /** Zero, as at first, serves everything at once. */
-    void setLength(Duration turn) {
+    public void setLength(Duration turn) {
         turnNanos = turn.toNanos();
     }
 
-    void onTransfer(int bytes) {
+    public void onTransfer(int bytes) {
         if (bytes >= BULK_BYTES) {
-            bulkNanos = System.nanoTime();
+            onBulk();
         }
+    }
+
+    public void onBulk() {
+        bulkNanos = System.nanoTime();
     }
 
     @Override
@@ -54,6 +60,7 @@ final class Turns implements IoHandlerFactory {
         IoHandler sockets = NioIoHandler.newFactory().newHandler(executor);
         return new IoHandler() {
             private long turnedNanos = System.nanoTime();
+            private volatile @Nullable Thread sleeper;
 
             @Override
             public int run(IoHandlerContext context) {
@@ -61,7 +68,11 @@ final class Turns implements IoHandlerFactory {
                 if (turnNanos == 0 || !context.canBlock() || nowNanos - bulkNanos < turnNanos) {
                     return sockets.run(context);
                 }
-                LockSupport.parkNanos(turnedNanos + turnNanos - nowNanos);
+                sleeper = Thread.currentThread();
+                if (context.canBlock()) {
+                    LockSupport.parkNanos(turnedNanos + turnNanos - nowNanos);
+                }
+                sleeper = null;
                 turnedNanos = System.nanoTime();
                 return sockets.run(NO_WAITING);
             }
@@ -83,6 +94,7 @@ final class Turns implements IoHandlerFactory {
 
             @Override
             public void wakeup() {
+                LockSupport.unpark(sleeper);
                 sockets.wakeup();
             }
 

@@ -1,4 +1,4 @@
-package org.tamberlane.cluster;
+package org.tamberlane.command;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,16 +10,15 @@ import java.util.Scanner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.tamberlane.command.UserError;
 
 /**
- * Hands out ports from blocks that nothing listens in. They lie below the kernel's range for outgoing connections,
+ * Hands out ports to clusters on one machine, from blocks that nothing listens in. They lie below the kernel's range for outgoing connections,
  * where a stopped node's port could be taken before the node came back.
  *
  * <p>Nodes listen only seconds after their ports are chosen. So a process claims a block by listening on its first port,
  * which only one can do, and keeps the claim until it ends.
  */
-final class Ports {
+public final class Ports {
     private static final int LOWEST = 10_000;
     private static final int MOST_BLOCKS = 280;
     private static final int BLOCK_SIZE = 80;
@@ -33,16 +32,16 @@ final class Ports {
     private int next;
     private int end;
 
-    Ports() {
+    public Ports() {
         this(ThreadLocalRandom.current().nextInt(BLOCKS));
     }
 
     /** Starts to look after this block. */
-    Ports(int block) {
+    public Ports(int block) {
         this.block = block;
     }
 
-    int take() {
+    public synchronized int take() {
         while (next == end) {
             if (blocksTried++ == BLOCKS) {
                 throw new UserError("this machine has too few free ports for the cluster");
