@@ -66,14 +66,14 @@ public final class BidEndpoint {
         }
     }
 
-    private boolean auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
+    private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
         long nowNanos = System.nanoTime();
         long allowedNanos = exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         responder.allow(allowedNanos);
         long deadlineNanos = responder.arrivalNanos() + allowedNanos;
         if (nowNanos - deadlineNanos >= 0) {
             decline(responder.wasQueued() && allowedNanos > 0 ? Decline.OVERLOAD : Decline.DEADLINE, responder, meters);
-            return false;
+            return;
         }
         long wallMillis = System.currentTimeMillis();
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos, wallMillis)) {
@@ -81,25 +81,21 @@ public final class BidEndpoint {
             case WINS_BEHIND -> decline(Decline.WINS_BEHIND, responder, meters);
             case NO_NOTICES -> decline(Decline.NO_NOTICES, responder, meters);
             case STOPPED -> decline(Decline.STOPPED, responder, meters);
-            case PERMITTED -> {
-                return bid(responder, exchange, meters, wallMillis);
-            }
+            case PERMITTED -> bid(responder, exchange, meters, wallMillis);
         }
-        return false;
     }
 
-    private boolean bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
+    private void bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
         try {
             int bids = auctioneer.bid(parts.campaigns().index(), exchange.auction(), wallMillis);
             if (bids == 0) {
                 meters.countNoBid(auctioneer.noBidReason());
                 responder.send(Answer.NO_CONTENT);
-                return false;
+                return;
             }
             json.clear();
             auctioneer.writeResponse(exchange.auction(), json);
             responder.sendBefore(reservations.sendByNanos(), json.bytes(), json.length(), tagResponse(bids, meters));
-            return true;
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.
         }

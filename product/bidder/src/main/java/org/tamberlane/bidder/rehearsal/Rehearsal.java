@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -61,7 +60,6 @@ public final class Rehearsal {
     private static final int CAMPAIGNS = 600;
     private static final int DIFFERENT_REQUESTS = 500;
     private static final int FIRST_ACT_REQUESTS = 300;
-    private static final int THREADS = 2;
 
     private static final int ROUNDS_PER_EDIT = 20;
     private static final int ROUNDS_PER_GENERATION = 80;
@@ -94,9 +92,10 @@ public final class Rehearsal {
     private final Meters meters = new Meters(metrics);
     private final PlayMoney money;
     private final List<byte[]> script = new ArrayList<>();
+    private final PlayLedger ledger = new PlayLedger();
     private int sent;
 
-    private Rehearsal(BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
+    Rehearsal(BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
         this.enough = enough;
         this.kernelGuard = kernelGuard;
         serverTls = https == null ? null : new TlsServer(https.chain(), https.key());
@@ -125,24 +124,28 @@ public final class Rehearsal {
         return new Rehearsal(enough, kernelGuard, https).play(requests);
     }
 
-    private Result play(int requests) throws IOException {
+    /** Waits for the first permit. */
+    void prepare() {
         money.step(Stops.NONE);
         index();
         while (!money.wallet().permit().isWorthTrying(0) && !enough.getAsBoolean()) {
             LockSupport.parkNanos(1_000_000);
             money.step(Stops.NONE);
         }
+    }
+
+    private Result play(int requests) throws IOException {
+        prepare();
         int bids = 0;
-        var ledger = new PlayLedger();
         while (sent < requests && !enough.getAsBoolean()) {
-            bids += playAct(Math.min(requests, FIRST_ACT_REQUESTS + 3 * sent), ledger);
+            bids += playAct(Math.min(requests, FIRST_ACT_REQUESTS + 3 * sent));
         }
         return new Result(bids, ledger.receipts());
     }
 
-    private int playAct(int untilSent, PlayLedger ledger) throws IOException {
-        try (HttpListener listener = listen(ledger);
-                var exchange = new PlayExchange(listener.address(), this::newClientEngine)) {
+    private int playAct(int untilSent) throws IOException {
+        try (HttpListener listener = listen();
+                var exchange = connect(listener)) {
             while (sent < untilSent && !enough.getAsBoolean()) {
                 if (random.nextInt(ROUNDS_PER_EDIT) == 0) {
                     random.ints(CAMPAIGNS_PER_EDIT, 0, CAMPAIGNS).forEach(money::edit);
@@ -151,14 +154,23 @@ public final class Rehearsal {
                 if (random.nextInt(ROUNDS_PER_GENERATION) == 0) {
                     money.startGeneration();
                 }
-                money.step(Stops.NONE);
-                exchange.playRound(
-                        1 + random.nextInt(PlayExchange.CONNECTIONS), () -> script.get(sent++ % script.size()));
-                ledger.step();
-                index();
+                playRound(exchange);
             }
             return exchange.bids();
         }
+    }
+
+    PlayExchange connect(HttpListener listener) throws IOException {
+        return new PlayExchange(listener.address(), this::newClientEngine);
+    }
+
+    /** Returns how many requests have been sent so far. */
+    int playRound(PlayExchange exchange) throws IOException {
+        money.step(Stops.NONE);
+        exchange.playRound(1 + random.nextInt(PlayExchange.CONNECTIONS), () -> script.get(sent++ % script.size()));
+        ledger.step();
+        index();
+        return sent;
     }
 
     private @Nullable SSLEngine newClientEngine() {
@@ -171,7 +183,7 @@ public final class Rehearsal {
         }
     }
 
-    private HttpListener listen(PlayLedger ledger) throws IOException {
+    HttpListener listen() throws IOException {
         var settings = new Settings(
                 Map.of(
                         "plain",
@@ -186,19 +198,18 @@ public final class Rehearsal {
         var parts = new BidderParts(
                 "rehearsal", campaigns, List.of(money.wallet()), money.sources(), Funnel.into(new MatchCounts(1)));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var threads = new AtomicInteger();
         return HttpListener.start(
                 new ListenerSettings(
                         address,
                         serverTls,
-                        THREADS,
+                        1,
                         HttpListener.MAX_CONNECTIONS,
                         Auctioneer.MAX_BODY_BYTES,
                         Duration.ofMinutes(1),
                         kernelGuard),
                 answers -> new Router(
                         new CurrentSettings(settings),
-                        new BidEndpoint(parts, threads.getAndIncrement()),
+                        new BidEndpoint(parts, 0),
                         List.of(ledger.committer()),
                         answers,
                         meters));
