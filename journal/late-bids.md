@@ -1,5 +1,7 @@
 # The freeze between the last check and the write
 
+The linked send was replaced by [a guard that costs nothing for each send](free-guard.md).
+
 **Problem.** A bidder checks the deadline and then writes. If it is stopped in between, the bid leaves late. No check in
 user space can close that gap.
 

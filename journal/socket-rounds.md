@@ -1,5 +1,7 @@
 # Serving sockets in rounds
 
+The rounds remain, but the loop around them is now [our own](request-loop.md).
+
 ## The problem
 
 Take away the kernel, the JSON reader and the auction, and a bidder's profile still had 16% of the process in Netty, framing and

@@ -1,5 +1,7 @@
 # Turns that follow the load, and shedding only what lasts
 
+Both rules were replaced: see [turns-and-threads.md](turns-and-threads.md) and [overload-rule.md](overload-rule.md).
+
 Figures are a one-thread bidder's CPU in µs a request, from interleaved runs on a shared EPYC.
 
 ## Light load
