@@ -76,6 +76,11 @@ final class Places implements Answers {
         return anyGiven || !taken.isEmpty();
     }
 
+    /** Whether the worker has left some for its next turn. */
+    boolean hasTakenAnswers() {
+        return !taken.isEmpty();
+    }
+
     /** The place that was answered longest ago, with its answer. There must be one. */
     Place nextAnswered() {
         if (taken.isEmpty()) {

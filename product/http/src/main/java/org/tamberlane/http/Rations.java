@@ -88,12 +88,9 @@ final class Rations {
         return room && patientLeft > 0;
     }
 
-    boolean hasLate() {
-        return !late.isEmpty();
-    }
-
-    boolean hasPatient() {
-        return !patient.isEmpty();
+    /** Whether a connection waits only for the next turn. */
+    boolean hasWaiting() {
+        return !late.isEmpty() || !patient.isEmpty();
     }
 
     int requests() {

@@ -71,7 +71,7 @@ final class Worker {
     private long heldBytes;
     private long roundNanos;
     private long sweepNanos = System.nanoTime();
-    /** This turn has left bytes in a socket, or taken one over, so the next must not wait. */
+    /** This turn has left bytes in a socket or sockets to accept, or has taken one over, so the next must not wait. */
     private boolean unread;
 
     private boolean stopping;
@@ -136,7 +136,7 @@ final class Worker {
         }
         int ready = sockets.poller.poll(0);
         sockets.clock.polled(nowNanos, ready);
-        if (ready != 0 || rations.hasLate() || rations.hasPatient() || hasChores()) {
+        if (ready != 0 || hasWorkLeft() || places.hasAnswers()) {
             return ready;
         }
         if (acceptor != null || connectionCount.get() > 0) {
@@ -146,13 +146,13 @@ final class Worker {
         return sockets.poller.poll(-1);
     }
 
-    private boolean hasChores() {
-        return places.hasAnswers() || !closing.isEmpty() || !tasks.isEmpty();
+    private boolean hasWorkLeft() {
+        return rations.hasWaiting() || places.hasTakenAnswers() || !closing.isEmpty() || !tasks.isEmpty();
     }
 
     private void doChores(boolean anyToAccept, long nowNanos) {
         if (anyToAccept && acceptor != null) {
-            acceptor.accept(sockets, rations.chores());
+            unread |= acceptor.accept(sockets, rations.chores());
         }
         for (Runnable task; (task = tasks.poll()) != null; ) {
             task.run();
@@ -173,9 +173,10 @@ final class Worker {
         if (move != null && !draining && connectionCount.get() > 0) {
             handOver(all.get(move.to()), move.share());
         }
-        long napNanos = gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get());
-        if (!unread && !stopping && !rations.hasLate()) {
-            LockSupport.parkNanos(napNanos);
+        if (unread || stopping || hasWorkLeft()) {
+            gathering.skipNap(startNanos);
+        } else {
+            LockSupport.parkNanos(gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get()));
         }
     }
 

@@ -71,6 +71,12 @@ public final class Gathering {
         return napNanos;
     }
 
+    /** Ends a turn that has left work for the next. */
+    public void skipNap(long startNanos) {
+        lastStartNanos = startNanos;
+        napped = false;
+    }
+
     private void judgeNap(int ready, int requests, int open, long nowNanos) {
         boolean pipelined = requests >= 2 * ready && requests >= LEAST_PIPELINED;
         repeats = requests == lastRequests ? repeats + 1 : 0;

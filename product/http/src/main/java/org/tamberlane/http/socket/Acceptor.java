@@ -62,21 +62,22 @@ public final class Acceptor {
         }
     }
 
-    /** Accepts up to {@code most} sockets. Without room or files it pauses, and the rest wait in the kernel's queue. */
-    public void accept(SocketThread thread, int most) {
+    /** Accepts up to {@code most} sockets, and returns true if it took that many. Without room or files it pauses. */
+    public boolean accept(SocketThread thread, int most) {
         int mostOpen = cap.getAsInt();
         for (int i = 0; i < most; i++) {
             if (open.count() >= mostOpen + CLOSING_SOCKETS) {
                 open.dropDownTo(mostOpen);
                 pause(thread, TimeUnit.MILLISECONDS.toNanos(1));
-                return;
+                return false;
             }
             if (!acceptOne(thread)) {
-                return;
+                return false;
             }
             open.dropDownTo(mostOpen);
         }
         clock.setWatched(thread.clock, true, System.nanoTime());
+        return true;
     }
 
     private boolean acceptOne(SocketThread thread) {
