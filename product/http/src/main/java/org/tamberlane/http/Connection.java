@@ -296,7 +296,7 @@ final class Connection implements Responder {
             socket.endOutput();
             cutAtNanos = System.nanoTime() + LINGER_NANOS;
         }
-        socket.watch(!setAside && wantsInput());
+        socket.watchChanges(!setAside && wantsInput());
     }
 
     boolean wantsInput() {

@@ -118,6 +118,9 @@ final class Worker {
             int fd = sockets.poller.file(i);
             Connection connection = fd >= 0 && fd < byFd.length ? byFd[fd] : null;
             if (connection != null) {
+                if (sockets.poller.hasEnded(i)) {
+                    connection.socket.expectEnd();
+                }
                 receive(connection);
             }
             anyToAccept |= acceptor != null && fd == acceptor.fd();
@@ -176,7 +179,8 @@ final class Worker {
         if (unread || stopping || hasWorkLeft()) {
             gathering.skipNap(startNanos);
         } else {
-            LockSupport.parkNanos(gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get()));
+            LockSupport.parkNanos(
+                    gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get()));
         }
     }
 

@@ -31,6 +31,18 @@ class ConnectionEndTest extends ListenerRig {
     }
 
     @Test
+    void theEndOfTheInputIsSeenThoughItCameWithARequest() throws Exception {
+        RawClient client = established();
+        Socket tcp = tcpSockets.getLast();
+        freeze();
+        client.send(echo("b"));
+        tcp.shutdownOutput();
+        thaw.release();
+        assertThat(client.read().body()).isEqualTo("b");
+        await(() -> listener.connections() == 1);
+    }
+
+    @Test
     void theClientResetsSoThatEveryWriteFails() throws Exception {
         RawClient client = established();
         Socket tcp = tcpSockets.getLast();

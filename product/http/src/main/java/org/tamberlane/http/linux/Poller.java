@@ -6,16 +6,17 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
-/** One thread's epoll set, triggered by level. Each poll reports every file that is ready, so it proves the others empty. */
+/** One thread's epoll set. Each poll reports every file that is ready, so it proves the others empty. */
 public final class Poller implements AutoCloseable {
     public static final int READ = 1;
     public static final int WRITE = 4;
     public static final int HANG_UP = 0x2000;
+    /** Report a file only when something new has happened to it, which saves looking at it again in the next poll. */
+    public static final int EDGE_TRIGGERED = 1 << 31;
 
     private static final int ADD = 1;
     private static final int DELETE = 2;
     private static final int MODIFY = 3;
-    private static final int EDGE_TRIGGERED = 1 << 31;
     private static final int NO_FILE = -1;
 
     /** An {@code epoll_event} is packed only on x86-64. */
@@ -44,7 +45,7 @@ public final class Poller implements AutoCloseable {
     public void watch(int file, int before, int wanted) {
         if (wanted != before) {
             control(before == 0 ? ADD : wanted == 0 ? DELETE : MODIFY, file, wanted, file);
-            watchedFiles += Integer.signum(wanted) - Integer.signum(before);
+            watchedFiles += (wanted == 0 ? 0 : 1) - (before == 0 ? 0 : 1);
         }
     }
 
@@ -65,6 +66,11 @@ public final class Poller implements AutoCloseable {
     /** A file that the last poll found, or a negative number for a {@link #wake}. */
     public int file(int index) {
         return events.get(JAVA_INT, (long) index * EVENT_BYTES + DATA_AT);
+    }
+
+    /** Whether that file has more to report than bytes or room: an error, or the end of its input. */
+    public boolean hasEnded(int index) {
+        return (events.get(JAVA_INT, (long) index * EVENT_BYTES) & ~(READ | WRITE)) != 0;
     }
 
     /** Ends the current or the next poll. Any thread may call it. */

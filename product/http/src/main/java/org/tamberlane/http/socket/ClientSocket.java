@@ -38,6 +38,7 @@ public final class ClientSocket {
     private long recordNanos;
 
     private boolean readFull;
+    private boolean endExpected;
     private boolean inputEnded;
     private boolean outputEnded;
 
@@ -63,6 +64,20 @@ public final class ClientSocket {
     /** Has the polls report new input if {@code read}, and room for any unsent bytes. */
     public void watch(boolean read) {
         watch((read && !inputEnded ? Poller.READ : 0) | (unsent != null ? Poller.WRITE : 0));
+    }
+
+    /** As {@link #watch}, but cheaper, for a thread that reads after every report and tells {@link #expectEnd}. */
+    public void watchChanges(boolean read) {
+        if (read && !inputEnded && !readFull && !endExpected && unsent == null) {
+            watch(Poller.READ | Poller.HANG_UP | Poller.EDGE_TRIGGERED);
+        } else {
+            watch(read);
+        }
+    }
+
+    /** Says that the end of the input lies behind its bytes, so that no further change will announce it. */
+    public void expectEnd() {
+        endExpected = true;
     }
 
     /** Has the polls report only that the client has left, and not the input that waits. */
