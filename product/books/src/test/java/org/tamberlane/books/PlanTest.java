@@ -31,6 +31,16 @@ class PlanTest {
                 .doesNotHaveDuplicates();
     }
 
+    /** Six minutes are just over one hold, so a tail would spend a quarter in the first 40 s, to gain 0.4%. */
+    @Test
+    void aFewLostBidsStartNoRush() {
+        long end = MONDAY + 360_000;
+        var hours = new BiddingHours(new BiddingHours.Schedule(MONDAY, end, end, ZoneOffset.UTC.getRules(), List.of()));
+        var plan = new Plan(hours, new Plan.Basis(MONDAY, 0, DOLLAR, Long.MAX_VALUE, new WinRates(0.99, 1, 2_000), 300_000));
+        assertThat(plan.shareSpentBy(MONDAY + 36_000)).isBetween(0.09, 0.11);
+        assertThat(plan.shareSpentBy(end)).isGreaterThan(0.99);
+    }
+
     @Test
     void aFlightGivesEachBiddingDayItsShareOfWhatIsLeft() {
         assertThat(today(3_000, 27, List.of())).isCloseTo(3_000 * DOLLAR / 27, withinPercentage(0.01));

@@ -21,6 +21,9 @@ public final class Plan {
 
     private static final int MOST_TAILS_TRIED = 24;
 
+    /** A tail must gain a dollar for every so many that it brings forward. Or a few late notices would start a rush. */
+    private static final int MOST_LEAD_PER_GAIN = 20;
+
     /**
      * @param fromMillis the wall time at which the plan starts
      * @param plannedNanoUsd what today should have been charged by then
@@ -73,24 +76,28 @@ public final class Plan {
         int longest =
                 (int) Math.min(Math.ceil(millis / holdMillis) - 1, Math.log(leftShare) / Math.log(unspentPerHold));
         allTail = longest > 0 && leastLeft >= leftShare;
-        if (allTail) {
-            tailMillis = longest * holdMillis;
-            slope = slopeTo(longest);
-            return;
-        }
         // Without a tail, the last hold's lost bids must fit in what is left at the end.
         double lastHold = hours.trafficInLast(Math.min(millis, holdMillis));
-        slope = Math.min(
+        double straight = Math.min(
                 (longest > 0 ? 1 - leftShare : goalShare) / traffic,
                 1 / (traffic + lastHold * unspentPerHold / (1 - unspentPerHold)));
+        slope = allTail ? slopeTo(longest) : straight;
+        tailMillis = allTail ? longest * holdMillis : 0;
         // The tail starts where a line from the start touches it.
         int stride = Math.ceilDiv(longest, MOST_TAILS_TRIED);
-        for (int holds = longest; holds > 0; holds -= stride) {
+        for (int holds = longest; holds > 0 && !allTail; holds -= stride) {
             double needed = slopeTo(holds);
             if (needed > slope) {
                 slope = needed;
                 tailMillis = holds * holdMillis;
             }
+        }
+        double lead = (slope - straight) * (traffic - hours.trafficInLast(tailMillis));
+        // Where most bids lose, the tail is also what keeps the held money within the budget.
+ if (tailMillis > 0 && unspentPerHold < 0.5 && lead > MOST_LEAD_PER_GAIN * (1 - leftShare - straight * traffic)) {
+            slope = straight;
+            tailMillis = 0;
+            allTail = false;
         }
     }
 
