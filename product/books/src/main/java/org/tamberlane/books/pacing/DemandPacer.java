@@ -1,5 +1,6 @@
 package org.tamberlane.books.pacing;
 
+import org.tamberlane.escrow.table.RowSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -27,8 +28,14 @@ import org.tamberlane.escrow.message.Standing;
 public final class DemandPacer implements Pacer {
     private static final long DIVIDE_MILLIS = 250;
 
-    /** A want is normally seen as it arrives. This sweep finds those that a lost entry or an earlier leader left. */
-    private static final long SWEEP_MILLIS = 1_000;
+    /** Pacing lets money out in lumps of 1.5 s, and a campaign leads its plan by more. */
+    private static final long HELD_BACK_MILLIS = 600;
+
+    /** A want is watched from its arrival, until well after it should be in the books. */
+    private static final long WATCH_MILLIS = 2_000;
+
+    /** A sweep of this length finds any that took longer still. */
+    private static final long SWEEP_MILLIS = 10_000;
 
     /** A campaign stays scarce this long after its last shortage, unless a page for every holder comes free. */
     private static final long SCARCE_MILLIS = 10_000;
@@ -38,30 +45,46 @@ public final class DemandPacer implements Pacer {
     /** Renewals wait meanwhile, and a new leader finds every short campaign at once. */
     private static final int MOST_DIVISIONS_PER_REVIEW = 4_000;
 
-    /** What a campaign's turn found. */
+    /** When a campaign needs another turn. */
     private enum Need {
-        NONE,
-        ANOTHER_TURN,
+        SOON,
+        /** Only its pacing holds it back. */
+        LATER,
+        /** When its books change, or its scarcity ends. */
+        ON_CHANGE,
         /** It is scarce, with an urgent want and not one bid free. No turn can find otherwise until it changes. */
         MONEY
     }
 
-    private record Turn(CampaignBook book, long dueMillis, Need need, int changeCount) {}
+    /** What is remembered of a campaign that has had a want. */
+    private static final class Note {
+        Need need = Need.SOON;
+        int changeCount;
+        long notBeforeMillis;
+        long watchedUntilMillis;
+        long lastShortageMillis;
+ long restsUntilMillis;
+ }
 
     private final FleetSize fleet = new FleetSize();
     private final Throttles throttles = new Throttles(fleet);
     private final StandingBids standingBids = new StandingBids(fleet, throttles);
-    private final IntOpenHashSet shortCampaigns = new IntOpenHashSet();
-    private final ArrayDeque<Turn> turns = new ArrayDeque<>();
-    private final Int2LongOpenHashMap lastShortageMillis = new Int2LongOpenHashMap();
+    private final List<Note> notes = new ArrayList<>();
 
-    /** The change count at which a campaign was found to need no turn. */
-    private final Int2IntOpenHashMap restingAtChange = new Int2IntOpenHashMap();
+    /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
+    private final RowSet watched = new RowSet();
+
 
     private final Long2ObjectOpenHashMap<Int2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
             new Long2ObjectOpenHashMap<>();
     private final SplittableRandom random = new SplittableRandom(0);
-    private long nextSweepMillis;
+    private long reviewedMillis;
+ private int turn;
+
+ /** In campaigns, times {@link #DIVIDE_MILLIS}. */
+ private long turnsDue;
+
+ private int swept;
     private boolean firstReview = true;
     private int liveLeases = 1;
 
@@ -80,20 +103,19 @@ public final class DemandPacer implements Pacer {
             if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
                 continue;
             }
+            Note note = watch(book, state.timeline().ledgerMillis());
+            if (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount) {
+                continue;
+            }
             long roomNanoUsd = roomNanoUsd(book, state);
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
-            } else {
-                if (account == null) {
+            } else if (account == null) {
                     // A broker that has nothing to bid with gets its part without waiting for the division.
                     long part = roomNanoUsd / liveLeases;
                     allotments.add(allotment(
                             book, part - part % Math.max(1, book.terms().bidNanoUsd()), roomNanoUsd));
-                }
-                markShort(book, state);
-            }
-        }
-        return allotments;
+                } } return allotments;
     }
 
     @Override
@@ -106,33 +128,19 @@ public final class DemandPacer implements Pacer {
         long now = state.timeline().ledgerMillis();
         liveLeases = (int) Math.max(
                 1, state.leases().stream().filter(lease -> !lease.hasEnded()).count());
-        if (now >= nextSweepMillis) {
-            nextSweepMillis = now + SWEEP_MILLIS;
-            sweep(state);
+        long millis = firstReview ? SWEEP_MILLIS : Math.min(now - reviewedMillis, SWEEP_MILLIS);
+        firstReview = false;
+        if (now / 1_000 != reviewedMillis / 1_000) {
+            throttles.forgetSchedules();
+            sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
         }
+        reviewedMillis = now;
+        sweep(state.campaigns(), millis, now);
         List<Command> marks = new ArrayList<>();
         fleet.recount(state);
         standingBids.review(state, marks);
-        int divisions = 0;
-        while (divisions < MOST_DIVISIONS_PER_REVIEW && !turns.isEmpty() && turns.getFirst().dueMillis <= now) {
-            Turn turn = turns.removeFirst();
-            CampaignBook book = turn.book;
-            Need need = turn.need;
-            if (need != Need.MONEY || book.changeCount() != turn.changeCount) {
-                if (need == Need.MONEY) {
-                    lastShortageMillis.put(book.number(), now);
-                }
-                divisions++;
-                need = book.listing().open() ? divide(book, state, marks) : Need.NONE;
-            }
-            if (need == Need.NONE) {
-                shortCampaigns.remove(book.number());
-                restingAtChange.put(book.number(), book.changeCount());
-            } else {
-                turns.addLast(new Turn(book, now + DIVIDE_MILLIS, need, book.changeCount()));
-            }
-        }
-        throttles.drainTo(marks);
+        takeTurns(state, Math.min(millis, DIVIDE_MILLIS), marks);
+ throttles.drainTo(marks);
         return marks;
     }
 
@@ -143,27 +151,74 @@ public final class DemandPacer implements Pacer {
         return Math.min(book.freeNanoUsd(book.today()), limit.roomNanoUsd());
     }
 
-    private void sweep(ShardState state) {
-        throttles.forgetSchedules();
-        sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
-        for (CampaignBook book : state.campaigns()) {
-            if (book.isWanted() && restingAtChange.getOrDefault(book.number(), -1) != book.changeCount()) {
-                markShort(book, state);
+    private void sweep(List<CampaignBook> books, long millis, long now) {
+        for (long left = Math.ceilDiv(millis * books.size(), SWEEP_MILLIS); left > 0; left--) {
+            swept = (swept + 1) % books.size();
+            CampaignBook book = books.get(swept);
+            if (!watched.contains(swept) && (book.isWanted() || book.listing().scarce())) {
+                watch(book, now);
             }
         }
-        if (firstReview) {
-            firstReview = false;
-            state.campaigns().stream().filter(book -> book.listing().scarce()).forEach(book -> markShort(book, state));
-        }
     }
 
-    private void markShort(CampaignBook book, ShardState state) {
-        if (shortCampaigns.add(book.number())) {
-            turns.addLast(new Turn(book, state.timeline().ledgerMillis() + DIVIDE_MILLIS, Need.ANOTHER_TURN, 0));
+    private Note watch(CampaignBook book, long now) {
+        while (notes.size() <= book.number()) {
+            notes.add(new Note());
         }
+        Note note = notes.get(book.number());
+        if (!watched.contains(book.number())) {
+            watched.add(book.number());
+            note.need = Need.SOON;
+            note.notBeforeMillis = now + DIVIDE_MILLIS / 2;
+        }
+        note.watchedUntilMillis = now + WATCH_MILLIS;
+        return note;
     }
 
-    private Need divide(CampaignBook book, ShardState state, List<Command> marks) {
+    /** Goes on through the campaigns' numbers, by the share of them that is due after so long. */
+    private void takeTurns(ShardState state, long millis, List<Command> marks) {
+        List<CampaignBook> books = state.campaigns();
+        turnsDue += millis * books.size();
+        int divisions = 0;
+        while (turnsDue >= DIVIDE_MILLIS && divisions < MOST_DIVISIONS_PER_REVIEW) {
+            int end = (int) Math.min(books.size(), turn + turnsDue / DIVIDE_MILLIS);
+            int next = watched.next(turn);
+            boolean isDue = next != RowSet.NONE && next < end;
+            if (isDue && takeTurn(books.get(next), notes.get(next), state, marks)) {
+                divisions++;
+            }
+            end = isDue ? next + 1 : end;
+            turnsDue -= (end - turn) * DIVIDE_MILLIS;
+            turn = end % books.size();
+        }
+        turnsDue %= DIVIDE_MILLIS;
+    }
+
+    /** Says whether the campaign needed a division. */
+    private boolean takeTurn(CampaignBook book, Note note, ShardState state, List<Command> marks) {
+        long now = state.timeline().ledgerMillis();
+        boolean unchanged = book.changeCount() == note.changeCount;
+        if (now < note.notBeforeMillis
+                || (unchanged && note.need == Need.MONEY)
+                || (unchanged && note.need == Need.ON_CHANGE && now < note.restsUntilMillis)) {
+            return false;
+        }
+        if (!book.listing().open() || !(book.isWanted() || book.listing().scarce())) {
+            note.need = Need.SOON;
+            watched.set(book.number(), now < note.watchedUntilMillis);
+            return false;
+        }
+        if (note.need == Need.MONEY) {
+            note.lastShortageMillis = now;
+        }
+        note.need = divide(book, note, state, marks);
+        note.changeCount = book.changeCount();
+        note.notBeforeMillis = note.need == Need.LATER ? now + HELD_BACK_MILLIS : now;
+        note.restsUntilMillis = book.listing().scarce() ? note.lastShortageMillis + SCARCE_MILLIS : Long.MAX_VALUE;
+        return true;
+    }
+
+    private Need divide(CampaignBook book, Note note, ShardState state, List<Command> marks) {
         long room = roomNanoUsd(book, state);
         long free = book.freeNanoUsd(book.today());
         long bid = book.terms().bidNanoUsd();
@@ -171,7 +226,7 @@ public final class DemandPacer implements Pacer {
         boolean hasPlenty = free / Math.max(1, bid) > Standing.PAGE * fleet.holders();
         if (room == 0 && hasPlenty && !scarce) {
             // Only its pacing holds it back, and has nothing to let out yet.
-            return book.isWanted() ? Need.ANOTHER_TURN : Need.NONE;
+            return Need.LATER;
         }
         long urgent = 0;
         long standing = 0;
@@ -185,19 +240,21 @@ public final class DemandPacer implements Pacer {
         long now = state.timeline().ledgerMillis();
         boolean budgetIsTheLimit = !hasPlenty || room >= free;
         if (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit) {
-            lastShortageMillis.put(book.number(), now);
-            scarce = true;
-        } else if (hasPlenty || now - lastShortageMillis.get(book.number()) >= SCARCE_MILLIS) {
+            note.lastShortageMillis = now;
+ scarce = true;
+        } else if (hasPlenty || now - note.lastShortageMillis >= SCARCE_MILLIS) {
             scarce = false;
         }
         if (scarce != book.listing().scarce()) {
             standingBids.delayRise(book, state.timeline());
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
-        } else if (scarce && urgent > free && free < bid) {
+            return Need.SOON;
+        }
+        if (scarce && urgent > free && free < bid) {
             return Need.MONEY;
         }
-        // A spent budget gains nothing from frequent turns, and the sweep brings it back when it changes.
-        return scarce || (urgent + standing > 0 && free >= bid) ? Need.ANOTHER_TURN : Need.NONE;
+        // A spent budget gains nothing from more turns.
+        return urgent + standing > 0 && free >= bid ? Need.SOON : Need.ON_CHANGE;
     }
 
     /**
