@@ -146,7 +146,7 @@ class AbsurdPeerTest {
         return List.of(
                 new Message.Open(0, KEY, "peer", "east"),
                 renewal(lease, 3, new Report(0, 1, Story.DOLLAR, 0, 4 * Story.DOLLAR, true, stampMillis)),
-                new Message.FetchDefinitions(0, 0),
+                new Message.FetchDefinitions(0, 0, false),
                 new Message.Claims(0, 7, stampMillis, List.of(claim), BitSet.valueOf(new long[] {1}), 1),
                 new Message.Notices(0, 1, List.of(win, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0))),
                 new Message.Notices(0, 2, List.of(win.in(new Custody(7, stampMillis, true)))));

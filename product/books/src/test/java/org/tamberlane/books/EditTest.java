@@ -51,14 +51,14 @@ class EditTest {
         story.put(campaign(20));
         assertThat(story.books
                         .state()
-                        .definitions(new FetchDefinitions(0, revision))
+                        .definitions(new FetchDefinitions(0, revision, false))
                         .definitions())
                 .isEmpty();
 
         story.put(campaign(Story.ID, 20, null, "Europe/Paris", null, null));
         assertThat(story.books
                         .state()
-                        .definitions(new FetchDefinitions(0, revision))
+                        .definitions(new FetchDefinitions(0, revision, false))
                         .definitions())
                 .singleElement()
                 .matches(definition ->
@@ -79,7 +79,10 @@ class EditTest {
         assertThat(after.bidNanoUsd()).isEqualTo(7_000_000);
         assertThat(after.revision() == before.revision()).isEqualTo(format == Format.LISTED_PRICES);
         assertThat(priced.book().campaign().sameSettings(dearer)).isTrue();
-        assertThat(priced.books.state().definitions(new FetchDefinitions(0, 0)).definitions())
+        assertThat(priced.books
+                        .state()
+                        .definitions(new FetchDefinitions(0, 0, false))
+                        .definitions())
                 .singleElement()
                 .matches(definition ->
                         CampaignCodec.decodeOffer(definition.offer()).equals(dearer.offer()));

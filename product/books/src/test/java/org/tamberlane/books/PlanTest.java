@@ -36,7 +36,8 @@ class PlanTest {
     void aFewLostBidsStartNoRush() {
         long end = MONDAY + 360_000;
         var hours = new BiddingHours(new BiddingHours.Schedule(MONDAY, end, end, ZoneOffset.UTC.getRules(), List.of()));
-        var plan = new Plan(hours, new Plan.Basis(MONDAY, 0, DOLLAR, Long.MAX_VALUE, new WinRates(0.99, 1, 2_000), 300_000));
+        var plan = new Plan(
+                hours, new Plan.Basis(MONDAY, 0, DOLLAR, Long.MAX_VALUE, new WinRates(0.99, 1, 2_000), 300_000));
         assertThat(plan.shareSpentBy(MONDAY + 36_000)).isBetween(0.09, 0.11);
         assertThat(plan.shareSpentBy(end)).isGreaterThan(0.99);
     }

@@ -106,6 +106,35 @@ class LeasingTest {
     }
 
     @Test
+    void aBrokerIsReadyOnlyOnceItHasTheDefinitions() {
+        Broker broker = rig.brokers.get("b");
+        assertThat(broker.status(rig.nowNanos).getFirst().takesBidders()).isFalse();
+        broker.fromLedger(
+                "ledger",
+                new Message.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
+                rig.nowNanos);
+        rig.run(10);
+        assertThat(broker.status(rig.nowNanos).getFirst().takesBidders()).isTrue();
+    }
+
+    @Test
+    void aBidderWaitsLongerWhileEveryBrokerIsSlow() {
+        List<Message> opened = new ArrayList<>();
+        rig.lost = hop -> {
+            if (!hop.withLedger() && hop.message() instanceof Message.Opened) {
+                opened.add(hop.message());
+            }
+            return !hop.withLedger() && hop.message() instanceof Message.Reply;
+        };
+        rig.run(20_000);
+        // Four at first, and then one in three seconds. With no patience it is one a second.
+        assertThat(opened).hasSizeBetween(3, 11);
+        rig.lost = hop -> false;
+        rig.run(1_000);
+        assertThat(rig.bid()).isTrue();
+    }
+
+    @Test
     void missesThatBringNoMoneyAreCountedForOnlyASecond() {
         rig.grants = false;
         while (rig.bid()) {

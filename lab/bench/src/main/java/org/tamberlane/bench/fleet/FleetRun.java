@@ -28,6 +28,8 @@ import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.FleetConfig;
@@ -39,7 +41,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 public final class FleetRun {
     private static final int BIDDERS_PER_THREAD = 10;
     private static final long PLAY_MILLIS = 25;
-    private static final double FUNDED_SHARE = 0.99;
+    private static final int FEW_BIDS = 2;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final Duration AFTER_KILL = Duration.ofSeconds(15);
 
@@ -55,6 +57,7 @@ public final class FleetRun {
     private final Rig rig;
     private final Console console;
     private final WorkloadSpec workload;
+    private final int[] affordable;
     private final int size;
     private final int rate;
     private final PlayedBidder.Counts counts = new PlayedBidder.Counts();
@@ -67,6 +70,12 @@ public final class FleetRun {
         this.console = console;
         this.workload = workload;
         this.size = size;
+        List<Campaign> campaigns = new Workload(workload).campaigns();
+        this.affordable = IntStream.range(0, campaigns.size())
+                .filter(number -> campaigns.get(number).budgetNanoUsd()
+                                / campaigns.get(number).priceNanoUsd()
+                        >= FEW_BIDS * size)
+                .toArray();
         this.rate = rate;
     }
 
@@ -86,8 +95,9 @@ public final class FleetRun {
         Reading started = read();
         console.figure(
                 "All funded after",
-                "%.1f s, with %.2f leases a bidder; brokers took %.1f CPU-s, and the ledger %.1f",
+                "%.1f s for the %,d campaigns that can afford it, with %.2f leases a bidder; brokers took %.1f CPU-s, and the ledger %.1f",
                 (started.nanos - startNanos) / 1e9,
+                affordable.length,
                 (leasesOpened() - leasesBefore) / size,
                 cpuSeconds("broker", idle, started),
                 cpuSeconds("ledger", idle, started));
@@ -138,14 +148,11 @@ public final class FleetRun {
         }
     }
 
-    /** Whether it could bid for every campaign. A few may have too little money for every bidder. */
+    /** Whether it could bid for every campaign that can afford a few bids at every bidder. */
     private boolean isFunded(Uplink uplink) {
         Permit permit = uplink.wallets().getFirst().permit();
         return permit.isValid(System.nanoTime())
-                && IntStream.range(0, workload.campaigns())
-                                .filter(campaign -> permit.fundingState(campaign) == FundingState.FUNDED)
-                                .count()
-                        >= FUNDED_SHARE * workload.campaigns();
+                && IntStream.of(affordable).allMatch(campaign -> permit.fundingState(campaign) == FundingState.FUNDED);
     }
 
     private double leasesOpened() throws IOException {

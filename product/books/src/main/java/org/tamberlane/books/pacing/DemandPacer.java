@@ -1,12 +1,7 @@
 package org.tamberlane.books.pacing;
 
-import org.tamberlane.escrow.table.RowSet;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +14,7 @@ import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
+import org.tamberlane.escrow.table.RowSet;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -63,8 +59,8 @@ public final class DemandPacer implements Pacer {
         long notBeforeMillis;
         long watchedUntilMillis;
         long lastShortageMillis;
- long restsUntilMillis;
- }
+        long restsUntilMillis;
+    }
 
     private final FleetSize fleet = new FleetSize();
     private final Throttles throttles = new Throttles(fleet);
@@ -74,17 +70,16 @@ public final class DemandPacer implements Pacer {
     /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
     private final RowSet watched = new RowSet();
 
-
     private final Long2ObjectOpenHashMap<Int2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
             new Long2ObjectOpenHashMap<>();
     private final SplittableRandom random = new SplittableRandom(0);
     private long reviewedMillis;
- private int turn;
+    private int turn;
 
- /** In campaigns, times {@link #DIVIDE_MILLIS}. */
- private long turnsDue;
+    /** In campaigns, times {@link #DIVIDE_MILLIS}. */
+    private long turnsDue;
 
- private int swept;
+    private int swept;
     private boolean firstReview = true;
     private int liveLeases = 1;
 
@@ -111,11 +106,13 @@ public final class DemandPacer implements Pacer {
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else if (account == null) {
-                    // A broker that has nothing to bid with gets its part without waiting for the division.
-                    long part = roomNanoUsd / liveLeases;
-                    allotments.add(allotment(
-                            book, part - part % Math.max(1, book.terms().bidNanoUsd()), roomNanoUsd));
-                } } return allotments;
+                // A broker that has nothing to bid with gets its part without waiting for the division.
+                long part = roomNanoUsd / liveLeases;
+                allotments.add(
+                        allotment(book, part - part % Math.max(1, book.terms().bidNanoUsd()), roomNanoUsd));
+            }
+        }
+        return allotments;
     }
 
     @Override
@@ -140,7 +137,7 @@ public final class DemandPacer implements Pacer {
         fleet.recount(state);
         standingBids.review(state, marks);
         takeTurns(state, Math.min(millis, DIVIDE_MILLIS), marks);
- throttles.drainTo(marks);
+        throttles.drainTo(marks);
         return marks;
     }
 
@@ -241,7 +238,7 @@ public final class DemandPacer implements Pacer {
         boolean budgetIsTheLimit = !hasPlenty || room >= free;
         if (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit) {
             note.lastShortageMillis = now;
- scarce = true;
+            scarce = true;
         } else if (hasPlenty || now - note.lastShortageMillis >= SCARCE_MILLIS) {
             scarce = false;
         }

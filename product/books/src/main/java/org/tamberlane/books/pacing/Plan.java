@@ -94,7 +94,9 @@ public final class Plan {
         }
         double lead = (slope - straight) * (traffic - hours.trafficInLast(tailMillis));
         // Where most bids lose, the tail is also what keeps the held money within the budget.
- if (tailMillis > 0 && unspentPerHold < 0.5 && lead > MOST_LEAD_PER_GAIN * (1 - leftShare - straight * traffic)) {
+        if (tailMillis > 0
+                && unspentPerHold < 0.5
+                && lead > MOST_LEAD_PER_GAIN * (1 - leftShare - straight * traffic)) {
             slope = straight;
             tailMillis = 0;
             allTail = false;

@@ -40,7 +40,7 @@ public final class DefinitionReader {
         if (!isUpToDate() && nowNanos - nextFetchNanos >= 0) {
             // A page that is only slow must not be joined by more copies than the link can carry.
             nextFetchNanos = nowNanos + (RETRY_NANOS << Math.min(unanswered++, MOST_DOUBLINGS));
-            outbox.send(grantor, new FetchDefinitions(shard, read));
+            outbox.send(grantor, new FetchDefinitions(shard, read, true));
         }
     }
 

@@ -165,13 +165,21 @@ public sealed interface Message {
     /** Down: the answer to a renewal of a lease that has expired, has closed or never existed. */
     record Ended(int shard, long lease) implements Message {}
 
-    /** Up: asks for a page of the definitions that follow a sequence. */
-    record FetchDefinitions(int shard, long after) implements Message {}
+    /**
+     * Up: asks for a page of the definitions that follow a sequence.
+     *
+     * @param packed the answer may be {@link PackedDefinitions}
+     */
+    record FetchDefinitions(int shard, long after, boolean packed) implements Message {}
+
+    /** Down, to a bidder: a page of {@link Definitions} that is so many bytes long when it is inflated. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record PackedDefinitions(int shard, long after, int length, byte[] bytes) implements Message {}
 
     /** Down: one page, oldest first. */
     record Definitions(int shard, long after, List<Definition> definitions) implements Message {
         /** A page holds about this much, or one larger definition. */
-        public static final int PAGE_BYTES = 2 << 20;
+        public static final int PAGE_BYTES = 1 << 20;
 
         public static Definitions page(FetchDefinitions fetch, Feed<Definition> feed) {
             return new Definitions(

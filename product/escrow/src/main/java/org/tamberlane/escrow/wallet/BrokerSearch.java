@@ -12,9 +12,20 @@ final class BrokerSearch {
     /** Long enough for a broker that has just started to get a lease of its own. */
     private static final long RETURN_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
+    /** A fleet that starts together keeps its brokers busy, and one that has yet to bid loses little by waiting. */
+    private static final int STARTING_PATIENCE = 4;
+
+    /** Each lease is remembered this much longer than the one before. From the third on, each doubles the patience. */
+    private static final long LEASE_MEMORY_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
+
+    private static final int MOST_DOUBLINGS = 3;
+
     private final List<String> brokers;
     private long askedNanos;
     private long onlyBestUntilNanos;
+    private long startingUntilNanos;
+    private long leasesForgottenNanos;
+    private boolean asked;
     private int turn;
     private boolean urgent;
 
@@ -22,17 +33,46 @@ final class BrokerSearch {
         this.brokers = List.copyOf(brokersBestFirst);
         this.askedNanos = nowNanos - LEISURELY_NANOS;
         this.onlyBestUntilNanos = nowNanos;
+        this.startingUntilNanos = nowNanos;
+        this.leasesForgottenNanos = nowNanos;
+    }
+
+    /**
+     * How many times longer than usual to wait for an answer. If every broker is slow, each move only makes more work for
+     * them, and the whole fleet would keep moving for good.
+     */
+    int patience(long nowNanos) {
+        int doublings = Math.clamp((leasesForgottenNanos - nowNanos) / LEASE_MEMORY_NANOS - 1, 0, MOST_DOUBLINGS);
+        return Math.max(isStarting(nowNanos) ? STARTING_PATIENCE : 1, 1 << doublings);
+    }
+
+    boolean isStarting(long nowNanos) {
+        return nowNanos - startingUntilNanos < 0;
+    }
+
+    /** The bidder is still waiting for its first permit, or loading its campaigns. */
+    void onStarting(long nowNanos) {
+        startingUntilNanos = nowNanos + RETURN_NANOS;
+    }
+
+    void onOpened(long nowNanos) {
+        long remembered = Math.clamp(leasesForgottenNanos - nowNanos, 0, (MOST_DOUBLINGS + 1) * LEASE_MEMORY_NANOS);
+        leasesForgottenNanos = nowNanos + remembered + LEASE_MEMORY_NANOS;
     }
 
     /** The broker to ask now, if any: each other one in turn while in trouble, and otherwise only better ones. */
     @Nullable
     String next(@Nullable String current, boolean inTrouble, long nowNanos) {
+        if (!asked) {
+            asked = true;
+            onlyBestUntilNanos = nowNanos + RETURN_NANOS;
+        }
         if (inTrouble != urgent) {
             urgent = inTrouble;
             turn = 0;
         }
         int candidates = urgent || current == null ? brokers.size() : brokers.indexOf(current);
-        if (candidates == 0 || nowNanos - askedNanos < (urgent ? URGENT_NANOS : LEISURELY_NANOS)) {
+        if (candidates == 0 || nowNanos - askedNanos < (urgent ? URGENT_NANOS * patience(nowNanos) : LEISURELY_NANOS)) {
             return null;
         }
         turn = nowNanos - onlyBestUntilNanos < 0 ? 0 : turn % candidates;

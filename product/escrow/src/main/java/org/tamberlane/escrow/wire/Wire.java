@@ -12,6 +12,7 @@ import org.tamberlane.escrow.message.Message.HoldNoted;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Opened;
+import org.tamberlane.escrow.message.Message.PackedDefinitions;
 import org.tamberlane.escrow.message.Message.PermitQuery;
 import org.tamberlane.escrow.message.Message.PermitVote;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -44,7 +45,8 @@ public final class Wire {
         HOLD_NOTED,
         FORWARD,
         RETURN,
-        BIDS_SENT
+        BIDS_SENT,
+        PACKED_DEFINITIONS
     }
 
     private static final Type[] TYPES = Type.values();
@@ -109,7 +111,13 @@ public final class Wire {
             case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal, format);
             case Reply reply -> writeReply(out.choice(Type.REPLY), reply);
             case Ended ended -> out.choice(Type.ENDED).number(ended.lease());
-            case FetchDefinitions fetch -> out.choice(Type.FETCH_DEFINITIONS).number(fetch.after());
+            case FetchDefinitions fetch ->
+                out.choice(Type.FETCH_DEFINITIONS).number(fetch.after()).flag(fetch.packed());
+            case PackedDefinitions page ->
+                out.choice(Type.PACKED_DEFINITIONS)
+                        .number(page.after())
+                        .number(page.length())
+                        .bytes(page.bytes());
             case Definitions page ->
                 out.choice(Type.DEFINITIONS).number(page.after()).records(page.definitions(), Parts::writeDefinition);
             case Notices batch -> batch.notices().write(out.choice(Type.NOTICES).number(batch.batch()), format);
@@ -170,7 +178,8 @@ public final class Wire {
                         in.more() ? in.index() : 0,
                         in.more() && in.flag());
             case ENDED -> new Ended(shard, in.amount());
-            case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount());
+            case FETCH_DEFINITIONS -> new FetchDefinitions(shard, in.amount(), in.more() && in.flag());
+            case PACKED_DEFINITIONS -> new PackedDefinitions(shard, in.amount(), in.index(), in.bytes());
             case DEFINITIONS -> new Definitions(shard, in.amount(), in.records(Parts::readDefinition));
             case NOTICES -> new Notices(shard, in.number(), PackedNotices.read(in, format));
             case RECEIPTS ->

@@ -52,7 +52,8 @@ class WireTest {
                         new LedgerTerms(3, 15, 16, 17, 18, 19, 22, List.of(new BidCount(20, -21)))),
                 new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
                 new Message.Ended(1, 2),
-                new Message.FetchDefinitions(1, 2),
+                new Message.FetchDefinitions(1, 2, true),
+                new Message.PackedDefinitions(1, 2, 3, new byte[40]),
                 new Message.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),
                 new Message.Notices(
                         1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13, new Custody(14, 15, true)))),
@@ -79,7 +80,7 @@ class WireTest {
                 new Message.Hold(1, -2, -3, Message.Hold.EVERY_CAMPAIGN, false, null, false),
                 new Message.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true),
                 new Message.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4),
-                new Message.Forward(1, "broker", new Message.FetchDefinitions(1, 2)),
+                new Message.Forward(1, "broker", new Message.FetchDefinitions(1, 2, false)),
                 new Message.Return(1, "broker", new Message.Ended(1, 2)));
     }
 

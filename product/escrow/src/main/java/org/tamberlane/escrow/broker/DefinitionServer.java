@@ -1,0 +1,89 @@
+package org.tamberlane.escrow.broker;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Message.Definitions;
+import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.message.Message.PackedDefinitions;
+import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.wire.DefinitionPacking;
+
+/**
+ * A broker's copy of a shard's definitions, which it serves to bidders in turn. They all ask for the same pages, so each
+ * is packed once. A page that has aged does no harm, as whatever replaced its definitions is on a later one.
+ */
+final class DefinitionServer {
+    /** About 10 ms of sending, once the ciphers have been compiled. */
+    private static final int MOST_BYTES_PER_TICK = 6 << 20;
+
+    /** Renewals wait for a turn to end, so one that takes longer than this halves what the next may send. */
+    private static final long LONG_TURN_NANOS = 60 * Terms.NANOS_PER_MILLI;
+
+    private static final int STEP_BYTES = 128 << 10;
+
+    private static final long MOST_KEPT_BYTES = 64 << 20;
+    private static final long KEEP_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
+
+    private final Feed<Definition> definitions = new Feed<>();
+    private final SequencedMap<String, FetchDefinitions> fetchesByBidder = new LinkedHashMap<>();
+    private final SequencedMap<Long, PackedDefinitions> pagesByStart = new LinkedHashMap<>();
+    private final Outbox toBidders;
+    private long keptBytes;
+    private long servedNanos;
+    private long tickedNanos;
+    private int bytesPerTick = STEP_BYTES;
+
+    DefinitionServer(Outbox toBidders) {
+        this.toBidders = toBidders;
+    }
+
+    void add(Definition definition) {
+        definitions.add(definition);
+    }
+
+    void ask(String bidder, FetchDefinitions fetch) {
+        fetchesByBidder.put(bidder, fetch);
+    }
+
+    void tick(long nowNanos) {
+        if (nowNanos - tickedNanos > LONG_TURN_NANOS) {
+            bytesPerTick = Math.max(STEP_BYTES, bytesPerTick / 2);
+        } else if (!fetchesByBidder.isEmpty()) {
+            bytesPerTick = Math.min(MOST_BYTES_PER_TICK, bytesPerTick + STEP_BYTES);
+        }
+        tickedNanos = nowNanos;
+        for (long work = 0; work < bytesPerTick && !fetchesByBidder.isEmpty(); servedNanos = nowNanos) {
+            Map.Entry<String, FetchDefinitions> next = fetchesByBidder.pollFirstEntry();
+            work += serve(next.getKey(), next.getValue());
+        }
+        while (keptBytes > MOST_KEPT_BYTES || (keptBytes > 0 && nowNanos - servedNanos > KEEP_NANOS)) {
+            keptBytes -= pagesByStart.pollFirstEntry().getValue().bytes().length;
+        }
+    }
+
+    /** Returns about how many bytes could have been sent in the time that it took. */
+    private long serve(String bidder, FetchDefinitions fetch) {
+        PackedDefinitions packed = fetch.packed() ? pagesByStart.get(fetch.after()) : null;
+        if (packed != null) {
+            toBidders.send(bidder, packed);
+            return packed.bytes().length;
+        }
+        Definitions page = Definitions.page(fetch, definitions);
+        long bytes = page.definitions().stream()
+                .mapToLong(each -> each.offer().length)
+                .sum();
+        if (!fetch.packed() || bytes == 0) {
+            toBidders.send(bidder, page);
+            return bytes;
+        }
+        packed = DefinitionPacking.pack(page);
+        pagesByStart.put(fetch.after(), packed);
+        keptBytes += packed.bytes().length;
+        toBidders.send(bidder, packed);
+        return bytes;
+    }
+}
