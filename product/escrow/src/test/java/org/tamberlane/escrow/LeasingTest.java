@@ -135,6 +135,29 @@ class LeasingTest {
     }
 
     @Test
+    void useThatOnlyALostRepeatCarriedIsStillReported() {
+        rig.listStanding(1, 64);
+        rig.run(1_000);
+        List<Message> renewals = new ArrayList<>();
+        rig.lost = hop -> !hop.withLedger()
+                && hop.message() instanceof Message.Renewal renewal
+                && !renewal.reports().isEmpty()
+                && renewals.add(renewal);
+        assertThat(rig.bid(1)).isTrue();
+        while (renewals.isEmpty()) {
+            rig.run(10);
+        }
+        assertThat(rig.bid(1)).isTrue();
+        rig.run(100);
+        rig.brokers.get("a").fromBidder("bidder", renewals.getFirst(), rig.nowNanos);
+        rig.run(20);
+        rig.lost = hop -> false;
+        rig.wallet.close(rig.nowNanos);
+        rig.run(20_000);
+        assertThat(rig.usedNanoUsd).isEqualTo(2 * BID);
+    }
+
+    @Test
     void missesThatBringNoMoneyAreCountedForOnlyASecond() {
         rig.grants = false;
         while (rig.bid()) {

@@ -41,7 +41,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 public final class FleetRun {
     private static final int BIDDERS_PER_THREAD = 10;
     private static final long PLAY_MILLIS = 25;
-    private static final int FEW_BIDS = 2;
+    private static final long FEW_BIDS = 2;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final Duration AFTER_KILL = Duration.ofSeconds(15);
 

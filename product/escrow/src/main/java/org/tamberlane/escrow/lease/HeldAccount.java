@@ -69,7 +69,7 @@ public class HeldAccount extends Totals {
         return get(STANDING_BIDS) * get(BID);
     }
 
-    /** Used, and in no report yet. */
+    /** Used since it was last queued for a report. */
     public final long unreportedNanoUsd() {
         return get(USED) - get(REPORTED_USED);
     }
@@ -80,7 +80,7 @@ public class HeldAccount extends Totals {
     }
 
     final Report report() {
-        set(REPORTED_USED, get(USED));
+
         return new Report(
                 campaign(),
                 generation(),

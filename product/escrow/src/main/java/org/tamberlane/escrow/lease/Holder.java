@@ -273,14 +273,14 @@ public abstract class Holder<A extends HeldAccount> {
     /** Puts an account's totals in every renewal until one of those is acknowledged. */
     protected final void report(A account) {
         if (!closing) {
-            reports.add(account.row, account.is(HeldAccount.URGENT) || account.get(Totals.USED) != 0);
+            queue(account, account.is(HeldAccount.URGENT) || account.get(Totals.USED) != 0);
         }
     }
 
     /** The same, if it has used money that no report has had. */
     protected final void reportUse(A account) {
         if (account.unreportedNanoUsd() != 0) {
-            reports.add(account.row, true);
+            queue(account, true);
         }
     }
 
@@ -402,6 +402,12 @@ public abstract class Holder<A extends HeldAccount> {
         account.set(Totals.WANTED, account.get(Totals.GRANTED));
         report(account);
         onRecalled(account, nowNanos);
+    }
+
+    /** A repeat carries the latest totals too, but does not count: the answer to an earlier message ends the repeats. */
+    private void queue(A account, boolean pressing) {
+        account.set(HeldAccount.REPORTED_USED, account.get(Totals.USED));
+        reports.add(account.row, pressing);
     }
 
     private void reportAllUse() {
