@@ -228,7 +228,7 @@ class AbsurdPeerTest {
             if (!commands.isEmpty()) {
                 byte[] entry = CommandCodec.encode(commands);
                 assertThat(entry.length).isLessThan(LARGEST_ENTRY_BYTES);
-                leader.applied(story.books.apply(entry, story.wins::add));
+                leader.applied(story.books.apply(entry, story.wins::add), now);
             }
         }
     }

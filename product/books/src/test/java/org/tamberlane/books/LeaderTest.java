@@ -36,7 +36,7 @@ class LeaderTest {
             List<Command> entry = leader.poll(now);
             proposed.addAll(entry);
             if (committing && !entry.isEmpty()) {
-                leader.applied(story.books.apply(entry, _ -> {}));
+                leader.applied(story.books.apply(entry, _ -> {}), now);
             }
         }
         return proposed;
@@ -93,7 +93,7 @@ class LeaderTest {
 
         List<Command> entry = pollFor(10, false);
         assertThat(sent).isEmpty();
-        leader.applied(story.books.apply(entry, _ -> {}));
+        leader.applied(story.books.apply(entry, _ -> {}), now);
 
         assertThat(sent).singleElement().matches(message -> ((Reply) message).sequence() == 3);
     }
@@ -162,7 +162,7 @@ class LeaderTest {
         leader.receive("broker", batch);
         assertThat(leader.poll(now + 100 * MILLI)).noneMatch(Command.Settle.class::isInstance);
 
-        leader.failed();
+        leader.failed(now);
         leader.receive("broker", batch);
         assertThat(leader.poll(now + 200 * MILLI)).anyMatch(Command.Settle.class::isInstance);
     }
@@ -212,7 +212,7 @@ class LeaderTest {
         assertThat(leader.poll(now + 20 * MILLI))
                 .hasAtLeastOneElementOfType(Command.Renew.class)
                 .doesNotHaveAnyElementsOfTypes(Command.Settle.class);
-        leader.applied(story.books.apply(inFlight, _ -> {}));
+        leader.applied(story.books.apply(inFlight, _ -> {}), now);
         assertThat(leader.poll(now + 40 * MILLI)).last().isInstanceOf(Command.Settle.class);
     }
 
@@ -233,7 +233,7 @@ class LeaderTest {
         pollFor(600_000, false);
         assertThat(pollFor(10_000, false)).isEmpty();
 
-        leader.failed();
+        leader.failed(now);
         assertThat(pollFor(10_000, false)).hasSize(1);
     }
 }

@@ -137,7 +137,7 @@ class PastHorizonTest {
             }
             List<Command> entry = leader.poll(millis * Terms.NANOS_PER_MILLI);
             if (!entry.isEmpty()) {
-                leader.applied(entry.stream().map(story::apply).toList());
+                leader.applied(entry.stream().map(story::apply).toList(), nowNanos);
             }
         }
 
@@ -166,7 +166,7 @@ class PastHorizonTest {
         for (int tries = 0; tries < 5 && answers.isEmpty(); tries++) {
             leader.receive("broker", new Notices(0, 1, List.of(notices)));
             nowNanos += 750_000_000;
-            leader.applied(leader.poll(nowNanos).stream().map(story::apply).toList());
+            leader.applied(leader.poll(nowNanos).stream().map(story::apply).toList(), nowNanos);
         }
         return answers.getFirst().receipts();
     }

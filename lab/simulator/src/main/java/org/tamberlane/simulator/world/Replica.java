@@ -97,7 +97,7 @@ final class Replica {
         }
         List<Command> entry = leading.poll(node.clockNanos());
         if (!entry.isEmpty()) {
-            log.append(term, entry, leading::applied);
+            log.append(term, entry, results -> leading.applied(results, node.clockNanos()));
         }
     }
 

@@ -28,7 +28,7 @@ final class EntryFlow {
     /** Several entries share the window, so that the replicas work on one while the next is on its way. */
     private static final int ENTRIES_PER_WINDOW = 8;
 
-    private static final int MOST_NOTICES_PER_ENTRY = 20_000;
+    private static final int MOST_NOTICES_PER_ENTRY = 50_000;
 
     /**
      * The brokers' permits may be about to run out, so for this long a new leader answers as soon as it can.
@@ -43,7 +43,6 @@ final class EntryFlow {
     private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
 
     private final Deque<Entry> inFlight = new ArrayDeque<>();
-    private final List<Entry> completed = new ArrayList<>();
     private int noticesInFlight;
     private long winsWaiting;
     private boolean leftWork;
@@ -100,20 +99,17 @@ final class EntryFlow {
     }
 
     /** The oldest entry in flight has committed or failed. */
-    void completed() {
-        if (!inFlight.isEmpty()) {
-            completed.add(inFlight.remove());
+    void completed(long nowNanos) {
+        Entry entry = inFlight.poll();
+        if (entry != null) {
+            noticesInFlight -= entry.notices;
+            window.answered(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
         }
     }
 
     /** Call it before any question. */
     void tick(long nowNanos) {
         tickedNanos = nowNanos;
-        for (Entry entry : completed) {
-            noticesInFlight -= entry.notices;
-            window.answered(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
-        }
-        completed.clear();
     }
 
     private int room(int mostInFlight) {

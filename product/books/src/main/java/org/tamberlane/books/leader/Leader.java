@@ -144,7 +144,7 @@ public final class Leader {
     }
 
     /** Sends the answers among an applied entry's results. Its wins must be in the log on a quorum's disks. */
-    public void applied(List<Result> results) {
+    public void applied(List<Result> results, long nowNanos) {
         for (Result result : results) {
             if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
                 outbox.send(
@@ -154,12 +154,12 @@ public final class Leader {
                                 : withFleet(answer.message()));
             }
         }
-        completed();
+        completed(nowNanos);
     }
 
     /** An entry may not have committed. Its senders repeat what gets no answer. */
-    public void failed() {
-        completed();
+    public void failed(long nowNanos) {
+        completed(nowNanos);
     }
 
     private Message withFleet(Message answer) {
@@ -177,9 +177,9 @@ public final class Leader {
         flow.proposed(items, backlog.hasWinsOrRenewals(), nowNanos);
     }
 
-    private void completed() {
+    private void completed(long nowNanos) {
         List<BatchId> batches = Objects.requireNonNullElse(batchesByEntryInFlight.poll(), List.of());
-        flow.completed();
+        flow.completed(nowNanos);
         backlog.notices.completed(batches);
         overdueWins.completed(batches);
     }

@@ -19,7 +19,7 @@ class EntryFlowLossesTest {
             waiting += millis < 2_000 ? 0 : 1_500;
             while (!commitMillis.isEmpty() && commitMillis.element() <= millis) {
                 commitMillis.remove();
-                flow.completed();
+                flow.completed(nanos);
             }
             flow.tick(nanos);
             if (flow.isDue(nanos)) {

@@ -11,8 +11,8 @@ public final class BidderShard {
     /** How often to call {@link #tick}. */
     public static final long TICK_MILLIS = 10;
 
-    /** The same while it {@link #isSettled}. A renewal is due at every other one, and shares a packet with the notices. */
-    public static final long SETTLED_TICK_MILLIS = 50;
+    /** The same while it {@link #isSettled}. A renewal is due at each, and shares a packet with the notices. */
+    public static final long SETTLED_TICK_MILLIS = 100;
 
     /** Links open in any order. Taking the first broker, and then moving to the best, would fill two leases. */
     private static final long BEST_BROKER_WAIT_NANOS = 1_500 * Terms.NANOS_PER_MILLI;

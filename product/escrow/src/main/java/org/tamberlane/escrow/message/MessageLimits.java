@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
@@ -33,8 +34,11 @@ public final class MessageLimits {
         return admit(message, BROKERS_NOTICES_BYTES);
     }
 
-    /** No fewer than it takes to encode. */
-    public static long bytesOf(Notices batch) {
+    /** No fewer than it takes to encode in this format. */
+    public static long bytesOf(Notices batch, int format) {
+        if (format >= Format.JOINED_RUNS) {
+            return MOST_OTHER_BYTES_OF_A_NOTICE + batch.notices().packedBytes();
+        }
         return (long) MOST_OTHER_BYTES_OF_A_NOTICE * batch.notices().size()
                 + batch.notices().textBytes();
     }
@@ -58,7 +62,7 @@ public final class MessageLimits {
                         && claims.bids().stream().allMatch(MessageLimits::hasNoText)
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
-                bytesOf(batch) <= mostNoticesBytes && batch.notices().textsFit();
+                bytesOf(batch, Format.RECORDS) <= mostNoticesBytes && batch.notices().textsFit();
             default -> true;
         };
     }

@@ -96,7 +96,7 @@ final class BidThrottle {
     }
 
     /** Call it first in each tick. Returns the share from now on. */
-    double update(int waiting, long nowNanos) {
+    double update(int waiting, boolean anyPending, long nowNanos) {
         double seconds = (nowNanos - lastNanos) / 1e9;
         lastNanos = nowNanos;
         progressNanos = waiting == 0 ? nowNanos : progressNanos;
@@ -104,12 +104,11 @@ final class BidThrottle {
             latestWaitSeconds = 0;
         }
         waitSeconds += (latestWaitSeconds - waitSeconds) * Math.min(1, seconds / SMOOTHING_SECONDS);
+        // New wins go first, so pending ones get on only while no new ones queue.
+        double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
                 ? -RELEASE_PER_SECOND
-                : (waitSeconds - AIMED_SECONDS)
-                        / STEP_SECONDS
-                        / SETTLING_SECONDS
-                        * Math.max(1, waitSeconds / STEP_SECONDS);
+                : (waitSeconds - aimedSeconds) / STEP_SECONDS / SETTLING_SECONDS * Math.max(1, waitSeconds / STEP_SECONDS);
         lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
     }

@@ -21,6 +21,9 @@ final class ClaimSender {
     /** Every replica logs them, so the longest go less often. */
     private static final long FURTHER_GAP_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
+    /** Those that are cut short for a slow ledger go less often still. It is answering, so they are not being lost. */
+    private static final long SLOW_FURTHER_GAP_NANOS = 4_000 * Terms.NANOS_PER_MILLI;
+
     /** For 20 s or more. A broker that this bidder has left repeats its last claims for 15 s, perhaps to a new leader. */
     private static final int WITHDRAWALS = 40;
 
@@ -80,7 +83,8 @@ final class ClaimSender {
         }
         withdrawalsByTaker.values().removeIf(left -> left == 0);
         claimedStampMillis = stampMillis;
-        nextNanos = nowNanos + GAP_NANOS + FURTHER_GAP_NANOS * longest / mostListed;
+        long furtherNanos = mostListed < Claims.MOST_LISTED ? SLOW_FURTHER_GAP_NANOS : FURTHER_GAP_NANOS;
+        nextNanos = nowNanos + GAP_NANOS + furtherNanos * longest / mostListed;
     }
 
     private Claims summarise(long claimant, long stampMillis, Due due, int mostListed) {

@@ -40,13 +40,16 @@ public final class NoticeCommitter {
     /** From here on, senders are held back. */
     public static final int FULL_AT = 180_000;
 
+    /** With so many, a wake-up costs little beside them, and waiting for one would fill memory. */
+    private static final int BUSY_AT = 10_000;
+
     private static final int FULL_OF_REPEATS_AT = 5_000;
     private static final int MOST_REMEMBERED = 200_000;
 
     /** Even a ledger that is far behind is told of this many accounts one by one. */
-    private static final int LEAST_LISTED = 4;
+    private static final int LEAST_LISTED = 16;
 
-    private static final int WINS_A_SECOND_PER_LISTED = 8;
+    private static final int WINS_A_SECOND_PER_LISTED = 3;
 
     private static final long WIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LOSS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
@@ -111,7 +114,7 @@ public final class NoticeCommitter {
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
-        bidShare = throttle.update(wins.size(), nowNanos);
+        bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || !pending.isEmpty();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
         // Claims must count every win that was taken under an older stamp than theirs.
@@ -135,7 +138,7 @@ public final class NoticeCommitter {
 
     /** Call it after each tick, with the broker that brought the newest stamp. */
     public void sendClaims(String broker, long stampMillis, long nowNanos) {
-        repeater.tick(broker, stampMillis, nowNanos);
+        repeater.tick(broker, stampMillis, wins.sender.perSecondIfBehind(nowNanos) < Integer.MAX_VALUE, nowNanos);
     }
 
     public void receive(Receipts receipts, long nowNanos) {
@@ -167,9 +170,9 @@ public final class NoticeCommitter {
         return inMemory.get() >= fullAt;
     }
 
-    /** Whether every notice so far has left with the first tick after it came, and none is pending. */
+    /** Whether the notices are few, each has left with the first tick after it came, and none is pending. */
     public boolean isKeepingUp() {
-        return pending.isEmpty() && !isOverloaded() && wins.sender.hasRoom() && losses.sender.hasRoom();
+        return pending.isEmpty() && inMemory.get() < BUSY_AT && wins.sender.hasRoom() && losses.sender.hasRoom();
     }
 
     public int noticesInMemory() {

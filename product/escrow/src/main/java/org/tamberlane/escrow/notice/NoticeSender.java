@@ -38,7 +38,7 @@ public final class NoticeSender<T> {
     private static final long BUSY_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** When fewer are slow, that says nothing of how many the ledger can take. */
-    private static final int MANY = 32;
+    private static final int MANY = SendWindow.FIRST / 2;
 
     private static final class Sent<T> {
         final Notices message;
@@ -117,10 +117,10 @@ public final class NoticeSender<T> {
         tookNanos = nowNanos - sent.firstNanos;
         window.answered(sent.size(), sent.underWayThen, tookNanos, message.usualMillis() * Terms.NANOS_PER_MILLI);
         latestAnsweredSending = Math.max(latestAnsweredSending, sent.firstSending);
-        answeredNanos = nowNanos;
         perSecond = (int) (sent.underWayThen * 1e9 / tookNanos);
         behind = message.behind();
-        slow = behind || (tookNanos >= REPEAT_NANOS && sent.underWayThen >= MANY);
+        slow = behind || (tookNanos >= REPEAT_NANOS && sent.underWayThen >= MANY && isMoving(nowNanos));
+        answeredNanos = nowNanos;
         return sent.item;
     }
 

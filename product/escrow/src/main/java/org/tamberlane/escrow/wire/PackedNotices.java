@@ -172,6 +172,10 @@ public final class PackedNotices extends AbstractList<Notice> {
         return summary.losses;
     }
 
+    public int packedBytes() {
+        return bytes.length;
+    }
+
     public long textBytes() {
         return summary.textBytes;
     }

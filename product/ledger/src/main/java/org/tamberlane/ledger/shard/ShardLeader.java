@@ -151,9 +151,9 @@ public final class ShardLeader {
             if (!own.isEmpty()) {
                 books.withBooks(_ -> {
                     if (failure == null) {
-                        held.leader().applied(results);
+                        held.leader().applied(results, System.nanoTime());
                     } else {
-                        held.leader().failed();
+                        held.leader().failed(System.nanoTime());
                     }
                     return held;
                 });
