@@ -1,9 +1,7 @@
 package org.tamberlane.books.leader;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Message;

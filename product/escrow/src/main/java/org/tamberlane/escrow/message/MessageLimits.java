@@ -1,10 +1,10 @@
 package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Bounds on what a holder sends up, well past what a working one does. A broker and the leader ignore a message beyond
@@ -62,7 +62,8 @@ public final class MessageLimits {
                         && claims.bids().stream().allMatch(MessageLimits::hasNoText)
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
-                bytesOf(batch, Format.RECORDS) <= mostNoticesBytes && batch.notices().textsFit();
+                bytesOf(batch, Format.RECORDS) <= mostNoticesBytes
+                        && batch.notices().textsFit();
             default -> true;
         };
     }

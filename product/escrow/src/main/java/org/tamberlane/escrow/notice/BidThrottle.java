@@ -108,7 +108,10 @@ final class BidThrottle {
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
                 ? -RELEASE_PER_SECOND
-                : (waitSeconds - aimedSeconds) / STEP_SECONDS / SETTLING_SECONDS * Math.max(1, waitSeconds / STEP_SECONDS);
+                : (waitSeconds - aimedSeconds)
+                        / STEP_SECONDS
+                        / SETTLING_SECONDS
+                        * Math.max(1, waitSeconds / STEP_SECONDS);
         lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
     }

@@ -84,7 +84,9 @@ public final class ClaimRepeater {
             if (!done && sent < ITEMS_PER_TICK && nowNanos - held.dueNanos >= 0) {
                 outbox.send(peer, claims);
                 sent += claims.size();
-                held.dueNanos = nowNanos + (ledgerIsBehind ? BEHIND_GAP_NANOS : GAP_NANOS) + (claims.size() - 1) * GAP_PER_ITEM_NANOS;
+                held.dueNanos = nowNanos
+                        + (ledgerIsBehind ? BEHIND_GAP_NANOS : GAP_NANOS)
+                        + (claims.size() - 1) * GAP_PER_ITEM_NANOS;
                 byTaker.putLast(claims.taker(), held);
                 // A withdrawal is made anew several times, and costs only time if it is lost.
                 done = claims.isEmpty();

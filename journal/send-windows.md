@@ -1,0 +1,50 @@
+# Windows sized by time alone
+
+## What holds today
+
+`SendWindow` sizes all that is under way to the log: notices at each of their three steps, a broker's reports, and claims. It has no least or greatest
+count. Receipts carry two things down from the leader: how long the next step takes with no queue, and whether new wins are queuing for the log.
+While they are, reports and claims keep to about a twentieth of the wins each, and renewals, which bring the permits, never wait for a window.
+
+## The problem
+
+The windows of [the first design](notice-flow.md) started at 1,000, 4,000 and 15,000 notices, and never fell below 32, 500 and 2,000. At a ledger of 800 notices
+a second, the leader's first window alone was 19 s of work ahead of every renewal. Six of six simulated runs lost their permits at three times that load.
+Reports and claims had no window. In 48 s on real, interpreted ledger nodes, the log took 784,000 reports, 164,000 items of claims and 77,000 wins.
+
+The simulator had charged nothing for a report or a claim. The `STARVED` scenario charges half a notice and a quarter, on a ledger of 800 to 6,000 a second,
+at up to ten times that, with up to 300 campaigns and a 10 s window. Every figure below is from it.
+
+## What was tried
+
+Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later ones 40 to 100.
+
+| Step | Seeds that failed | What they showed |
+|---|---|---|
+| No fixed counts. Reports have a window of their own, and claims shrink when the wins' window is full | 11 of 12, at 76 to 89% of capacity | The log was always busy, but a fifth of it went to the floors of 16 reports and 32 claims |
+| Floors of 4. Claims count in the leader's window | 13 of 16 | The leader logged each claim four times: its repeats came before the books had it |
+| The leader remembers the claims that it has proposed | 10 of 16 | A broker with few bidders never filled its window, so it never held its reports back |
+| **Receipts say when wins queue at the leader** | 6 of 16 | Copies of one win waited in many spools, and all were logged |
+| Repeats are left out as the entry is made, and not as they arrive | 3 of 40 | Brokers took the others' queue for the usual time, and then queued 2 s in the leader's link, ahead of votes |
+| **Receipts carry the usual time** | 3 of 40 | A sender that heard nothing for 0.75 s repeated its whole window, though answers were only that far apart |
+| The time to a repeat follows the last answer's | 2 of 40 | A lull let full claims back in, which kept the wins from the leader, which then saw no queue |
+| The flag lasts 30 entries, claims stay short while answers are slow, and a long wait lowers the share of bids faster | 2 of 80 | Retries passed for a flood of repeats, and lifted the throttle |
+| Repeats count as retries for 10 s after new wins got 503, and bids stay lower while spools wait | See below | Spools hold a third as much at the end of the overload |
+
+## Wrong guesses
+
+- **That one measured delay could share the log fairly.** Reports aim at a shorter wait than wins, so they do give way. But a sender that gives way and sees no
+  cure concludes that the way has grown longer, and raises its aim. Only the leader knows that wins are queuing, so it must say so.
+- **That each sender could learn a longer usual time by sending less.** That works at the leader, which is alone on the log: if a third of the load takes
+  two thirds as long, the delay is the disk's. Among eight brokers it gave false answers.
+- **That growth should be capped by what was under way.** With a round trip of 5 ms only one entry is ever in flight, so the leader's window never grew. The old first size had hidden that.
+- **That a batch of nothing but repeats must log one of them,** to take its turn. It can be logged empty.
+
+## What it costs
+
+A new leader, and a sender after an outage, starts at 250 and grows two to four times in each round trip, so it needs about a second to reach a large fleet's rate.
+
+Short claims list fewer accounts and bound the rest by the largest that they leave out. So while the ledger is behind, a campaign with a waiting win may have more of its
+lapsed money kept than that win needs. It returns within 5 s of the next full claims.
+
+With the ledger behind, a bidder that changes brokers may wait seconds for the money of a campaign that its new broker does not hold.
