@@ -71,9 +71,9 @@ final class NoticeMutants {
                 new Mutant(
                                 "reports and claims leave a full log to the wins",
                                 new Edit(
-                                        "books/leader/NoticeBacklog",
-                                        "entriesSinceBehind < CAUGHT_UP_AFTER_ENTRIES",
-                                        "false"))
+                                        "escrow/notice/NoticeSender",
+                                        "(int) (sent.underWayThen * 1e9 / tookNanos)",
+                                        "Integer.MAX_VALUE"))
                         .in(Scenario.STARVED),
                 new Mutant(
                                 "a win that the disk has refused is offered to it again",

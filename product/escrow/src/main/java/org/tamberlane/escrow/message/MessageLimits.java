@@ -37,7 +37,7 @@ public final class MessageLimits {
     /** No fewer than it takes to encode in this format. */
     public static long bytesOf(Notices batch, int format) {
         if (format >= Format.JOINED_RUNS) {
-            return MOST_OTHER_BYTES_OF_A_NOTICE + batch.notices().packedBytes();
+            return (long) MOST_OTHER_BYTES_OF_A_NOTICE + batch.notices().packedBytes();
         }
         return (long) MOST_OTHER_BYTES_OF_A_NOTICE * batch.notices().size()
                 + batch.notices().textBytes();
