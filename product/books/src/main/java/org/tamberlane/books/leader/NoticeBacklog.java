@@ -22,31 +22,27 @@ final class NoticeBacklog {
     /** Spools hold their wins' money, so they get one part in this many even while other wins are waiting. */
     private static final int FORWARDED_SHARE = 8;
 
-    /** They come every 20 ms then. */
-    private static final int BEHIND_AFTER_ENTRIES = 10;
-
-    /** A few seconds. If senders went back to full reports and claims sooner, those would keep the wins from it. */
-    private static final int CAUGHT_UP_AFTER_ENTRIES = 30;
-
     record BatchId(String peer, long number) {
         BatchId(Command.Settle batch) {
             this(batch.peer(), batch.notices().batch());
         }
     }
 
+    private record Held(boolean forwarded, KnownRepeats repeats) {}
+
     private final NoticeQueue<Command.Settle> wins = new NoticeQueue<>();
     private final NoticeQueue<Command.Settle> forwarded = new NoticeQueue<>();
     private final NoticeQueue<Command.Settle> losses = new NoticeQueue<>();
-    private final Map<BatchId, KnownRepeats> held = new HashMap<>();
+    private final Map<BatchId, Held> held = new HashMap<>();
     private final ShardState state;
 
     /** How many other wins may go before the next forwarded ones. */
     private int winsFirst;
 
-    /** How many entries in a row have left new wins behind. */
-    private int entriesBehind;
+    private final Lag newWinsLag = new Lag(10);
 
-    private int entriesSinceBehind = CAUGHT_UP_AFTER_ENTRIES;
+    /** A spool comes all at once, so even a fast log takes a moment. */
+    private final Lag spoolsLag = new Lag(75);
 
     NoticeBacklog(ShardState state) {
         this.state = state;
@@ -68,15 +64,10 @@ final class NoticeBacklog {
 
     /** The receipts for a batch as it came, from those for what was logged of it. */
     Receipts complete(String peer, Receipts logged, int usualMillis) {
-        Receipts all = held.getOrDefault(new BatchId(peer, logged.batch()), KnownRepeats.NONE)
-                .addTo(logged);
-        return new Receipts(
-                all.shard(),
-                all.batch(),
-                all.receipts(),
-                all.repeats(),
-                entriesSinceBehind < CAUGHT_UP_AFTER_ENTRIES,
-                usualMillis);
+        Held batch = held.getOrDefault(new BatchId(peer, logged.batch()), new Held(false, KnownRepeats.NONE));
+        Receipts all = batch.repeats.addTo(logged);
+        boolean behind = newWinsLag.isBehind() || (batch.forwarded && spoolsLag.isBehind());
+        return new Receipts(all.shard(), all.batch(), all.receipts(), all.repeats(), behind, usualMillis);
     }
 
     /** The entry with these batches has been applied or has failed. */
@@ -110,24 +101,23 @@ final class NoticeBacklog {
             entry.add(batch);
             taken += size;
         }
-        entriesBehind = wins.isEmpty() ? 0 : Math.min(entriesBehind + 1, BEHIND_AFTER_ENTRIES);
-        entriesSinceBehind =
-                entriesBehind == BEHIND_AFTER_ENTRIES ? 0 : Math.min(entriesSinceBehind + 1, CAUGHT_UP_AFTER_ENTRIES);
+        newWinsLag.count(!wins.isEmpty());
+        spoolsLag.count(!forwarded.isEmpty());
         return taken;
     }
 
     /** As late as can be, when the books have the most. The parts of the {@link OverdueWins} go as they are. */
     private Command.Settle withoutRepeats(Command.Settle batch) {
-        KnownRepeats repeats =
-                held.computeIfPresent(new BatchId(batch), (_, _) -> KnownRepeats.in(batch.notices(), state));
-        return repeats == null ? batch : new Command.Settle(batch.peer(), repeats.leaveOutOf(batch.notices()));
+        Held known = held.computeIfPresent(
+                new BatchId(batch), (_, was) -> new Held(was.forwarded, KnownRepeats.in(batch.notices(), state)));
+        return known == null ? batch : new Command.Settle(batch.peer(), known.repeats.leaveOutOf(batch.notices()));
     }
 
     private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
         if (!batch.notices().notices().isEmpty()
                 && queue.notices() < mostNotices
                 && !held.containsKey(new BatchId(batch))) {
-            held.put(new BatchId(batch), KnownRepeats.NONE);
+            held.put(new BatchId(batch), new Held(batch.notices().isForwarded(), KnownRepeats.NONE));
             queue.add(batch.notices(), batch);
         }
     }

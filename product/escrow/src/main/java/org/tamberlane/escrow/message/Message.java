@@ -251,7 +251,7 @@ public sealed interface Message {
      * Down: a receipt for each notice of a batch, in order, once the batch has committed.
      *
      * @param repeats about how many of its wins changed nothing
-     * @param behind new wins are queuing for the log, so reports and claims should leave it to them
+     * @param behind such wins are queuing for the log, so reports and claims should leave it to them
      * @param usualMillis how long the sender of this message needs for a batch when nothing queues
      */
     record Receipts(int shard, long batch, List<Receipt> receipts, int repeats, boolean behind, int usualMillis)

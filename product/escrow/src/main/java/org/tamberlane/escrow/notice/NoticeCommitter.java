@@ -47,9 +47,9 @@ public final class NoticeCommitter {
     private static final int MOST_REMEMBERED = 200_000;
 
     /** Even a ledger that is far behind is told of this many accounts one by one. */
-    private static final int LEAST_LISTED = 16;
+    private static final int LEAST_LISTED = 8;
 
-    private static final int WINS_A_SECOND_PER_LISTED = 3;
+    private static final int WINS_A_SECOND_PER_LISTED = 4;
 
     private static final long WIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LOSS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(75);

@@ -37,9 +37,6 @@ public final class NoticeSender<T> {
     /** With the window full or the ledger behind there is a queue ahead, in which older wins go first. */
     private static final long BUSY_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** When fewer are slow, that says nothing of how many the ledger can take. */
-    private static final int MANY = SendWindow.FIRST / 2;
-
     private static final class Sent<T> {
         final Notices message;
         final T item;
@@ -119,7 +116,7 @@ public final class NoticeSender<T> {
         latestAnsweredSending = Math.max(latestAnsweredSending, sent.firstSending);
         perSecond = (int) (sent.underWayThen * 1e9 / tookNanos);
         behind = message.behind();
-        slow = behind || (tookNanos >= REPEAT_NANOS && sent.underWayThen >= MANY && isMoving(nowNanos));
+        slow = behind || (slow && tookNanos >= REPEAT_NANOS);
         answeredNanos = nowNanos;
         return sent.item;
     }
@@ -161,7 +158,7 @@ public final class NoticeSender<T> {
         return behind && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
     }
 
-    /** The same, if lately they were many and slow for any reason. */
+    /** The same, if the ledger has said so, and answers have been slow since. The queue may have moved into a link. */
     int perSecondIfSlow(long nowNanos) {
         return slow && nowNanos - answeredNanos < LINGER_NANOS ? perSecond : Integer.MAX_VALUE;
     }
