@@ -1,5 +1,6 @@
 package org.tamberlane.http.load;
 
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.linux.Processors;
@@ -15,6 +16,7 @@ public final class BusyMeter {
 
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final double MOST_WAITING = 0.05;
+    private static final double LEAST_IDLE = 0.8;
 
     private final Balance balance;
     private final int thread;
@@ -26,6 +28,8 @@ public final class BusyMeter {
     private long lookedNanos = reportedNanos;
     private long workSinceLookNanos;
     private long ranNanos;
+    /** As of the last look, if the thread had to wait then too. */
+    private Map<Integer, Long> idleNanos = Map.of();
 
     public BusyMeter(Balance balance, int thread) {
         this.balance = balance;
@@ -56,10 +60,22 @@ public final class BusyMeter {
         ranNanos = processors.ranNanos();
         long waitedNanos = workSinceLookNanos - (ranNanos - ranBeforeNanos);
         if (workSinceLookNanos > Balance.SPLIT_ABOVE * sinceNanos && waitedNanos > MOST_WAITING * sinceNanos) {
-            processors.moveAway();
+            moveToIdleProcessor(sinceNanos);
+        } else {
+            idleNanos = Map.of();
         }
         lookedNanos = nowNanos;
         workSinceLookNanos = 0;
+    }
+
+    /** A move to any other processor is a loss on a crowded machine. */
+    private void moveToIdleProcessor(long sinceNanos) {
+        Map<Integer, Long> before = idleNanos;
+        idleNanos = processors.idleNanos();
+        idleNanos.entrySet().stream()
+                .filter(now -> now.getValue() - before.getOrDefault(now.getKey(), now.getValue()) >= LEAST_IDLE * sinceNanos)
+                .findAny()
+                .ifPresent(idle -> processors.moveTo(idle.getKey()));
     }
 
     /** The thread has no connections, and sleeps until it gets one. */
