@@ -30,8 +30,8 @@ Two facts about Linux make it exact. What a socket has received can still be rea
 had arrived and then the end, while later bytes get a reset and no acknowledgement. So "close" became "shut down, and go on reading", with the usual rations. The listening socket
 gets a filter that drops everything, and its queue is accepted before it closes.
 
-That needs the socket's whole life in one place. Netty's loop had been kept for its timers and tasks, which here are a sweep each second and one queue. The accepting thread and
-its tick went too, and so did the NIO branch. Side by side, the new loop cost the request thread the same (1.002 of `8187283`, 0.996 to 1.008, by `duel`), and the other threads 0.9 µs less a request.
+That needs the socket's whole life in one place. Netty's loop had been kept for its timers and tasks, which here are a sweep each second and one queue. The accepting thread's
+tick went too, and so did the NIO branch. Side by side, the new loop cost the request thread the same (1.002 of `8187283`, 0.996 to 1.008, by `duel`), and the other threads 0.9 µs less a request.
 
 ## Memory and files
 

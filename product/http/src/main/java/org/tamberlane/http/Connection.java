@@ -26,15 +26,13 @@ final class Connection implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int FIRST_READ_BYTES = 4 * 1024;
     private static final int PATIENT_READ_BYTES = 16 * 1024;
-    /** A longer deadline does not let a queue grow longer, which would cost other clients their bids. */
-    private static final long USUAL_ALLOWED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private static final int MOST_WAITING_ANSWERS = 1024;
     private static final int MOST_UNSENT_BYTES = 64 * 1024;
     /** Input that comes after a socket is cut resets the connection, which can destroy the last answer. */
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     final ClientSocket socket;
+    private final long openedNanos = System.nanoTime();
     private Worker worker;
 
     /** Present while a request is unfinished. */
@@ -49,14 +47,11 @@ final class Connection implements Responder {
 
     private long unfinishedSinceNanos;
     private long cutAtNanos;
-    private long allowedNanos = USUAL_ALLOWED_NANOS;
     private boolean keyed;
     private boolean sentUrgent;
     private boolean patient;
     /** It waits for a ration, and is not polled for input. */
     private boolean setAside;
-    /** What it holds, or has just been read, was set aside as too old. */
-    private boolean late;
     /** An earlier request's answer is the last. */
     private boolean ended;
 
@@ -72,7 +67,7 @@ final class Connection implements Responder {
     Connection(Worker worker, ClientSocket socket) {
         this.worker = worker;
         this.socket = socket;
-        cutAtNanos = System.nanoTime() + worker.idleNanos;
+        cutAtNanos = openedNanos + worker.idleNanos;
     }
 
     /** Handles the requests that these bytes complete, and keeps the rest. */
@@ -89,7 +84,7 @@ final class Connection implements Responder {
             arrivalNanos = earliestOf(unfinishedSinceNanos, next.receivedMillis());
             unfinishedSinceNanos = socket.arrivalNanos();
             Kind kind = handle(next);
-            worker.rations.count(kind, late);
+            worker.rations.count(kind);
             sentUrgent |= kind == Kind.URGENT;
             others += kind == Kind.URGENT ? 0 : 1;
             patient = others > (sentUrgent ? 1 : 0);
@@ -177,18 +172,13 @@ final class Connection implements Responder {
 
     @Override
     public void allow(long nanos) {
-        allowedNanos = nanos;
         worker.gathering.allow(nanos);
     }
 
     @Override
-    public boolean wasQueued() {
-        return late;
-    }
-
-    @Override
-    public boolean isStale() {
-        return late && System.nanoTime() - arrivalNanos > Math.max(allowedNanos, USUAL_ALLOWED_NANOS);
+    public long backlogNanos(long nowNanos) {
+        // The wait to be accepted is over by now, so shedding would not shorten it.
+        return worker.rations.hasQueue() ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - openedNanos) : 0;
     }
 
     @Override
@@ -268,7 +258,7 @@ final class Connection implements Responder {
             } else if (first.postponed != null) {
                 postponedBytes -= first.postponed.length();
                 arrivalNanos = first.arrivalNanos;
-                worker.rations.count(handle(first.postponed), false);
+                worker.rations.count(handle(first.postponed));
             }
             worker.places.release(first);
         }
@@ -279,7 +269,6 @@ final class Connection implements Responder {
         if (closed) {
             return;
         }
-        late &= setAside;
         boolean answered = socket.hasOutputEnded() || (waiting == 0 && socket.unsentBytes() == 0);
         closed = answered && socket.hasInputEnded();
         int nowHeld = closed || socket.hasOutputEnded()
@@ -341,15 +330,6 @@ final class Connection implements Responder {
 
     void setAside(boolean setAside) {
         this.setAside = setAside;
-    }
-
-    /** True, once, if its next request has used up most of the time that its last one was allowed. */
-    boolean isNewlyLate(long nowNanos) {
-        if (late || !sentUrgent) {
-            return false;
-        }
-        late = nowNanos - socket.emptyAtNanos() > Math.min(allowedNanos, USUAL_ALLOWED_NANOS) / 5 * 4;
-        return late;
     }
 
     boolean canMove() {

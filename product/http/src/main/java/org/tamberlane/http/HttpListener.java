@@ -14,11 +14,12 @@ import org.tamberlane.http.load.BusyMeter;
 import org.tamberlane.http.socket.Acceptor;
 import org.tamberlane.http.socket.ClientSocket;
 
-/** An HTTP/1.1 server for answers that have deadlines. The first worker also accepts, and other threads do any TLS handshakes. */
+/** An HTTP/1.1 server for answers that have deadlines. One thread accepts, others do any TLS handshakes, and workers serve the requests. */
 public final class HttpListener implements AutoCloseable {
     public static final int MAX_CONNECTIONS = 50_000;
 
     private final Acceptor acceptor;
+    private final Thread acceptThread;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Balance balance;
     /** Empty without TLS. */
@@ -43,7 +44,8 @@ public final class HttpListener implements AutoCloseable {
                 .limit(settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2))
                 .toList();
         kernelGuarded = settings.kernelGuard() && workers.stream().allMatch(Worker::openGuard);
-        workers.getFirst().startAccepting(acceptor);
+        workers.getFirst().lookAfter(acceptor);
+        acceptThread = startThread("http-accept", acceptor::run);
     }
 
     /** Starts listening. {@code handlers} is asked once for each worker. */
@@ -80,6 +82,8 @@ public final class HttpListener implements AutoCloseable {
 
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */
     public void drain() {
+        acceptor.stop();
+        join(acceptThread);
         workers.forEach(Worker::drain);
     }
 

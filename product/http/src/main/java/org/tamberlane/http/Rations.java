@@ -5,11 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.RequestHandler.Kind;
 
 /**
- * The one rule for overload: requests that can still meet a deadline come first, and all other work gets a ration of each turn.
- * Past its ration a connection is set aside, unread, so that its requests wait in the kernel and its client is held back.
- *
- * <p>Even an unread request costs a read and a write, which is most of what a bid costs. So a thread that answered all of an excess
- * at once would soon make no bids at all.
+ * Requests with a deadline come first, and all other work gets a ration of each turn. Past its ration a connection is set aside,
+ * unread, so that its requests wait in the kernel and its client is held back.
  */
 final class Rations {
     /** About half a millisecond of requests without a deadline. */
@@ -17,21 +14,18 @@ final class Rations {
     /** Each urgent request may bring another, so they can't crowd those out. */
     private static final int PATIENT_PER_URGENT = 2;
 
-    private static final int LEAST_LATE = 32;
-    private static final int URGENT_PER_LATE = 12;
+    /** Each costs about as much as a request. */
+    private static final int LEAST_CLOSES = 32;
 
-    /** Of accepts and of closes, each of which costs about as much as a request. */
-    private static final int LEAST_CHORES = 32;
+    private static final int URGENT_PER_CLOSE = 16;
+    /** So many in two turns are a queue, and not only a pause. */
+    private static final int QUEUE_REQUESTS = 64;
 
-    private static final int URGENT_PER_CHORE = 4;
-
-    private final ArrayDeque<Connection> late = new ArrayDeque<>();
     private final ArrayDeque<Connection> patient = new ArrayDeque<>();
     private final ArrayDeque<Connection> awaitingRoom = new ArrayDeque<>();
 
     private boolean room;
     private int patientLeft;
-    private int lateLeft;
     private int urgentLastTurn;
     private int urgent;
     private int requests;
@@ -42,46 +36,37 @@ final class Rations {
         urgentLastTurn = urgent;
         urgent = requests = 0;
         patientLeft = patientRation();
-        lateLeft = LEAST_LATE + urgentLastTurn / URGENT_PER_LATE;
         while (room && !awaitingRoom.isEmpty()) {
             patient.add(awaitingRoom.remove());
         }
     }
 
     /** Sets a connection aside if it must not be read now. */
-    boolean setsAside(Connection connection, long nowNanos) {
-        ArrayDeque<Connection> queue;
-        if (!connection.isPatient()) {
-            queue = connection.isNewlyLate(nowNanos) ? late : null;
-        } else if (patientLeft <= 0) {
-            queue = patient;
-        } else {
-            queue = !room && connection.isKeyed() ? awaitingRoom : null;
+    boolean setsAside(Connection connection) {
+        if (!connection.isPatient() || (patientLeft > 0 && (room || !connection.isKeyed()))) {
+            return false;
         }
-        if (queue != null) {
-            connection.setAside(true);
-            queue.add(connection);
-        }
-        return queue != null;
+        connection.setAside(true);
+        return (patientLeft > 0 ? awaitingRoom : patient).add(connection);
     }
 
-    /** The connection that has been set aside longest, of those whose ration is not used up. */
+    /** The connection that has been set aside longest, while the ration lasts. */
     @Nullable
     Connection next() {
-        if (lateLeft > 0 && !late.isEmpty()) {
-            lateLeft--;
-            return late.remove();
-        }
         return patientLeft > 0 ? patient.poll() : null;
     }
 
-    void count(Kind kind, boolean wasLate) {
+    void count(Kind kind) {
         requests++;
-        if (kind != Kind.URGENT) {
-            patientLeft--;
-        } else if (!wasLate) {
+        if (kind == Kind.URGENT) {
             urgent++;
+        } else {
+            patientLeft--;
         }
+    }
+
+    boolean hasQueue() {
+        return urgent + urgentLastTurn >= QUEUE_REQUESTS;
     }
 
     boolean takesPatient() {
@@ -90,15 +75,15 @@ final class Rations {
 
     /** Whether a connection waits only for the next turn. */
     boolean hasWaiting() {
-        return !late.isEmpty() || !patient.isEmpty();
+        return !patient.isEmpty();
     }
 
     int requests() {
         return requests;
     }
 
-    int chores() {
-        return LEAST_CHORES + urgentLastTurn / URGENT_PER_CHORE;
+    int closes() {
+        return LEAST_CLOSES + urgentLastTurn / URGENT_PER_CLOSE;
     }
 
     /** More than a turn's patient requests, so that their answers keep up. */

@@ -7,14 +7,11 @@ public interface Responder {
     /** The earliest moment at which the request's first byte can have reached this machine, or a load balancer that stamped it. */
     long arrivalNanos();
 
-    /** Says how long after its arrival this request had to be answered. The client's next one is expected to be like it. */
+    /** Says how long after its arrival this request had to be answered, which bounds the worker's naps. */
     void allow(long nanos);
 
-    /** Whether the request was set aside for its age, behind newer ones. */
-    boolean wasQueued();
-
-    /** Whether it then waited for longer than the client's last request was allowed, so that it is not worth opening. */
-    boolean isStale();
+    /** How long the whole request may have waited in a queue of others; zero if the worker has no queue. */
+    long backlogNanos(long nowNanos);
 
     void send(Answer answer);
 

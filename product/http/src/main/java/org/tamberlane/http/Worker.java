@@ -69,13 +69,12 @@ final class Worker {
     private @Nullable Acceptor acceptor;
     private @Nullable RequestReader spareReader;
     private long heldBytes;
-    private long roundNanos;
     private long sweepNanos = System.nanoTime();
-    /** This turn has left bytes in a socket or sockets to accept, or has taken one over, so the next must not wait. */
+    /** This turn has left bytes in a socket, or has taken one over, so the next must not wait. */
     private boolean unread;
 
     private boolean stopping;
-    private volatile boolean draining;
+    private boolean draining;
 
     Worker(ListenerSettings settings, Function<Answers, RequestHandler> handlers, List<Worker> all, BusyMeter busy) {
         this.all = all;
@@ -104,16 +103,14 @@ final class Worker {
     private void turn() {
         int ready = poll();
         long startNanos = System.nanoTime();
-        roundNanos = startNanos;
         rations.startTurn(handler.hasRoom() || stopping);
         unread = false;
 
-        boolean anyToAccept = false;
         for (Connection setAside; (setAside = rations.next()) != null; ) {
             setAside.setAside(false);
             receive(setAside);
+            finishRound();
         }
-        finishRound();
         for (int i = 0; i < ready; i++) {
             int fd = sockets.poller.file(i);
             Connection connection = fd >= 0 && fd < byFd.length ? byFd[fd] : null;
@@ -123,11 +120,10 @@ final class Worker {
                 }
                 receive(connection);
             }
-            anyToAccept |= acceptor != null && fd == acceptor.fd();
         }
         finishRound();
         sendDeferred(rations.answers());
-        doChores(anyToAccept, startNanos);
+        doChores(startNanos);
         rest(startNanos, Math.max(0, ready));
     }
 
@@ -135,7 +131,7 @@ final class Worker {
     private int poll() {
         long nowNanos = System.nanoTime();
         if (acceptor != null) {
-            acceptor.resume(sockets, nowNanos);
+            acceptor.look(nowNanos);
         }
         int ready = sockets.poller.poll(0);
         sockets.clock.polled(nowNanos, ready);
@@ -153,14 +149,11 @@ final class Worker {
         return rations.hasWaiting() || places.hasTakenAnswers() || !closing.isEmpty() || !tasks.isEmpty();
     }
 
-    private void doChores(boolean anyToAccept, long nowNanos) {
-        if (anyToAccept && acceptor != null) {
-            unread |= acceptor.accept(sockets, rations.chores());
-        }
+    private void doChores(long nowNanos) {
         for (Runnable task; (task = tasks.poll()) != null; ) {
             task.run();
         }
-        for (int i = rations.chores(); i > 0 && !closing.isEmpty(); i--) {
+        for (int i = rations.closes(); i > 0 && !closing.isEmpty(); i--) {
             closing.remove().socket.close();
             connectionCount.decrementAndGet();
         }
@@ -191,7 +184,7 @@ final class Worker {
         int end = start;
         round.add(connection);
         socket.sendUnsent();
-        if (!connection.isSetAside() && connection.wantsInput() && !rations.setsAside(connection, roundNanos)) {
+        if (!connection.isSetAside() && connection.wantsInput() && !rations.setsAside(connection)) {
             end = socket.receive(input, start, connection.readBytes(rations.takesPatient()));
             unread |= socket.wasReadFull() && !connection.isPatient();
         }
@@ -210,7 +203,6 @@ final class Worker {
             }
         }
         settleRound();
-        roundNanos = System.nanoTime();
     }
 
     private void settleRound() {
@@ -339,20 +331,14 @@ final class Worker {
         return CompletableFuture.supplyAsync(sockets::openGuard, this::execute).join();
     }
 
-    void startAccepting(Acceptor listening) {
+    /** Has this worker's turns keep the dates of new connections fresh. */
+    void lookAfter(Acceptor listening) {
         execute(() -> acceptor = listening);
     }
 
-    /** Stops accepting, and has each client go elsewhere after its next answer. */
+    /** Has each client go elsewhere after its next answer. Once this returns, it hands no more connections to other workers. */
     void drain() {
-        draining = true;
-        Runnable stopAccepting = () -> {
-            if (acceptor != null) {
-                acceptor.close(sockets);
-                acceptor = null;
-            }
-        };
-        CompletableFuture.runAsync(stopAccepting, this::execute).join();
+        CompletableFuture.runAsync(() -> draining = true, this::execute).join();
     }
 
     /** Sends the answers that have been given, handles every request that has arrived, and ends. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLSocket;
@@ -113,26 +114,17 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
-    void aNewRequestPassesAQueueOfOldOnesWhichAreAllAnswered() throws Exception {
-        for (int i = 0; i < 200; i++) {
-            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
-        }
-        List<RawClient> old = List.copyOf(clients);
+    void aPauseIsABacklogOnlyOnceItHasLeftAQueue() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
         freeze();
-        for (RawClient client : old) {
-            client.send(post("/work?old", "", ""));
-        }
+        client.send(post("/work", "", "").repeat(80));
         Thread.sleep(SHORT_DEADLINE_MILLIS);
-        RawClient fresh = https ? null : connect().send(post("/work?new", "", ""));
         thaw.release();
 
-        for (RawClient client : old) {
-            assertThat(client.read().status()).isEqualTo(204);
-        }
-        assertThat(worked).filteredOn("true?old"::equals).hasSize(old.size());
-        if (fresh != null) {
-            assertThat(List.copyOf(worked).subList(0, 100)).contains("false?new");
-        }
+        await(() -> backlogs.size() == 80);
+        assertThat(List.copyOf(backlogs).getFirst()).isZero();
+        assertThat(List.copyOf(backlogs).getLast()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS));
     }
 
     @Test

@@ -55,7 +55,7 @@ abstract class ListenerRig {
     final List<RawClient> clients = new ArrayList<>();
     final List<Socket> tcpSockets = new ArrayList<>();
     final Set<Thread> workers = ConcurrentHashMap.newKeySet();
-    final BlockingQueue<String> worked = new LinkedBlockingQueue<>();
+    final BlockingQueue<Long> backlogs = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
@@ -114,7 +114,7 @@ abstract class ListenerRig {
                 case "/work" -> {
                     workers.add(Thread.currentThread());
                     LockSupport.parkNanos(500_000);
-                    worked.add(responder.wasQueued() + request.target().substring("/work".length()));
+                    backlogs.add(responder.backlogNanos(System.nanoTime()));
                     responder.send(Answer.NO_CONTENT);
                 }
                 case "/count" -> {

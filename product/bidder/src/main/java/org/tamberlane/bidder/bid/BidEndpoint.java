@@ -45,7 +45,7 @@ public final class BidEndpoint {
 
     public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
-        if (responder.isStale()) {
+        if (exchange.sheds(responder.backlogNanos(System.nanoTime()))) {
             decline(Decline.OVERLOAD, responder, meters);
         } else if (read(request, meters)) {
             auction(responder, exchange, urls, meters);
@@ -72,7 +72,7 @@ public final class BidEndpoint {
         responder.allow(allowedNanos);
         long deadlineNanos = responder.arrivalNanos() + allowedNanos;
         if (nowNanos - deadlineNanos >= 0) {
-            decline(responder.wasQueued() && allowedNanos > 0 ? Decline.OVERLOAD : Decline.DEADLINE, responder, meters);
+            decline(Decline.DEADLINE, responder, meters);
             return;
         }
         long wallMillis = System.currentTimeMillis();

@@ -2,7 +2,7 @@ package org.tamberlane.bidder.metrics;
 
 /** The reasons for a no-bid that lie outside the auction. */
 public enum Decline {
-    /** Its deadline passed while it was set aside in a queue. */
+    /** Answered unread, to work off a queue. */
     OVERLOAD,
     /** Its deadline had passed when it was read. */
     DEADLINE,

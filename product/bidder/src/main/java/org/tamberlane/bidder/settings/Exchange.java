@@ -93,6 +93,14 @@ public final class Exchange {
         return limitNanos - Math.clamp(limitNanos - NEEDED_NANOS, 0, STALL_MARGIN_NANOS);
     }
 
+    /**
+     * The one rule for overload: a queued request gets a no-bid unread once it is nearly too old for a usual bid. The thread is
+     * never idle meanwhile, so it sheds no more than it must.
+     */
+    public boolean sheds(long backlogNanos) {
+        return backlogNanos > 0 && backlogNanos > biddingTimeNanos(auction.defaultTmaxMillis()) / 10 * 9;
+    }
+
     /** Whether this, from a URL, is one of the exchange's keys. */
     public boolean isUrlKey(@Nullable String offered) {
         return isKey(offered) || (offered != null && isKey(percentDecoded(offered)));

@@ -230,9 +230,9 @@ class RouterTest {
     @Test
     void shedsAQueuedRequestWithoutParsingIt() throws Exception {
         var queued = new Client();
-        queued.stale = true;
+        queued.backlogNanos = 46 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
-        queued.stale = false;
+        queued.backlogNanos = 44 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
     }
 
@@ -298,7 +298,7 @@ class RouterTest {
 
     private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
-        boolean stale;
+        long backlogNanos;
         boolean takesBids = true;
         long deadlineNanos;
         int status;
@@ -318,13 +318,8 @@ class RouterTest {
         public void allow(long nanos) {}
 
         @Override
-        public boolean wasQueued() {
-            return stale;
-        }
-
-        @Override
-        public boolean isStale() {
-            return stale;
+        public long backlogNanos(long nowNanos) {
+            return backlogNanos;
         }
 
         @Override

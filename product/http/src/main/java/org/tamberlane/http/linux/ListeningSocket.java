@@ -12,8 +12,12 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** A TCP socket that listens without blocking. The sockets that it accepts inherit its options. */
-public record ListeningSocket(int fd, InetSocketAddress address) {
+/**
+ * A TCP socket that listens without blocking. The sockets that it accepts inherit its options.
+ *
+ * @param pollFd its {@code struct pollfd}
+ */
+public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment pollFd) {
     private static final int ACCEPT_QUEUE = 16_384;
 
     private static final short AF_INET = 2;
@@ -29,6 +33,8 @@ public record ListeningSocket(int fd, InetSocketAddress address) {
     private static final int SOL_IPV6 = 41;
     private static final int IPV6_V6ONLY = 26;
     private static final long BPF_RETURN_ZERO = 0x06;
+
+    private static final MemorySegment POLL = Libc.find("poll");
 
     /** A wildcard address takes both IPv4 and IPv6, where the machine has both. */
     public static ListeningSocket open(InetSocketAddress wanted) throws IOException {
@@ -49,7 +55,9 @@ public record ListeningSocket(int fd, InetSocketAddress address) {
             MemorySegment length = arena.allocateFrom(JAVA_INT, SOCKADDR_BYTES);
             check(call("getsockname", fd, name.address(), length.address()), wanted);
             return new ListeningSocket(
-                    fd, new InetSocketAddress(host, name.asByteBuffer().getChar(2)));
+                    fd,
+                    new InetSocketAddress(host, name.asByteBuffer().getChar(2)),
+                    Arena.ofAuto().allocateFrom(JAVA_INT, fd, Poller.READ));
         } catch (IOException e) {
             Libc.close(fd);
             throw e;
@@ -65,6 +73,10 @@ public record ListeningSocket(int fd, InetSocketAddress address) {
         } else {
             out.put(4, address.getAddress().getAddress());
         }
+    }
+
+    public boolean isQueueEmpty() {
+        return Libc.call(POLL, pollFd.address(), 1, 0, 0, 0) == 0;
     }
 
     /** Attaches a filter that drops every packet for this socket, so that no more connections join its queue. */

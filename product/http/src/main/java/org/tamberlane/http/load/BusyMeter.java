@@ -73,7 +73,8 @@ public final class BusyMeter {
         Map<Integer, Long> before = idleNanos;
         idleNanos = processors.idleNanos();
         idleNanos.entrySet().stream()
-                .filter(now -> now.getValue() - before.getOrDefault(now.getKey(), now.getValue()) >= LEAST_IDLE * sinceNanos)
+                .filter(now ->
+                        now.getValue() - before.getOrDefault(now.getKey(), now.getValue()) >= LEAST_IDLE * sinceNanos)
                 .findAny()
                 .ifPresent(idle -> processors.moveTo(idle.getKey()));
     }

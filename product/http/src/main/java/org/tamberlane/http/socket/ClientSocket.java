@@ -135,11 +135,6 @@ public final class ClientSocket {
         return readFull;
     }
 
-    /** The earliest that the bytes which are still in the socket can have arrived. */
-    public long emptyAtNanos() {
-        return clock.earliestArrivalNanos(thread.clock);
-    }
-
     /** The earliest that the bytes of the last {@link #receive} can have arrived. */
     public long arrivalNanos() {
         return arrivalNanos;
