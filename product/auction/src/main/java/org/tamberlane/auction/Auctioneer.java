@@ -49,7 +49,7 @@ public final class Auctioneer {
 
         var random = new SplittableRandom(seed);
         work = new Work(buyer::isOutOfTime);
-        candidates = new Candidates(opportunity, random, work);
+        candidates = new Candidates(opportunity, buyer, random, work);
         losers = new Losers(opportunity, buyer, random, work);
         Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
     }

@@ -17,6 +17,11 @@ public interface Buyer {
     /** Whether this request has had its time, so that its remaining imps get no bid. Asked only during a costly request. */
     boolean isOutOfTime();
 
+    /** Reads the memory that a bid of this campaign would need, so that its cache misses overlap the index's. Returns any number. */
+    default long fetch(int slot) {
+        return 0;
+    }
+
     /** Sets {@link Bid#costNanoUsd()} aside, and the bid will be in the response. Null if it can't. */
     @Nullable
     Reservation reserve(Bid bid);

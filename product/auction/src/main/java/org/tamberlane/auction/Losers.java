@@ -42,7 +42,7 @@ final class Losers {
         this.buyer = buyer;
         this.random = random;
         sampler = new FunnelSampler(random);
-        candidates = new Candidates(opportunity, random, work);
+        candidates = new Candidates(opportunity, buyer, random, work);
     }
 
     void start() {

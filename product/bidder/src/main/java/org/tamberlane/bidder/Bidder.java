@@ -10,7 +10,6 @@ import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
-import org.tamberlane.bidder.bid.Funnel;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
@@ -61,7 +60,7 @@ final class Bidder implements Service {
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
         var matches = new MatchCounts(node.fleet().shards());
-        var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), Funnel.into(matches));
+        var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
         var meters = new Meters(node.metrics());
         var threads = new AtomicInteger();
         try {

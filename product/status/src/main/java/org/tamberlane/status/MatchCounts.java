@@ -41,6 +41,12 @@ public final class MatchCounts {
         page.addAndGet(campaign % PAGE_CAMPAIGNS * ENDS + end.ordinal(), impressions);
     }
 
+    /** The bids not yet passed on. Reading them early lets the cache miss of an {@link #add} overlap others. */
+    public long bids(int shard, int campaign) {
+        AtomicLongArray page = pages.getPlain(shard * PAGES_A_SHARD + campaign / PAGE_CAMPAIGNS % PAGES_A_SHARD);
+        return page == null ? 0 : page.getPlain(campaign % PAGE_CAMPAIGNS * ENDS + End.BID.ordinal());
+    }
+
     public void add(Matches matches) {
         add(matches.shard(), matches.campaign(), End.BID, matches.bid());
         add(matches.shard(), matches.campaign(), End.OUTBID, matches.outbid());

@@ -2,6 +2,7 @@ package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
+import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
@@ -11,6 +12,10 @@ import org.tamberlane.auction.rules.Opportunity;
 public final class Candidates {
     private static final long NANO_USD_PER_MICRO_USD = 1000;
 
+    private static final int WORDS_PER_LINE = 8;
+    private static final int USUAL_ROW_WORDS = 128;
+
+    private final Buyer buyer;
     private final Opportunity opportunity;
     private final SplittableRandom random;
     private final Work work;
@@ -25,7 +30,12 @@ public final class Candidates {
     private long floor;
     private long tiedPrice;
 
-    public Candidates(Opportunity opportunity, SplittableRandom random, Work work) {
+    /** Keeps the compiler from dropping reads that are made only to fetch their memory. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
+
+    public Candidates(Opportunity opportunity, Buyer buyer, SplittableRandom random, Work work) {
+        this.buyer = buyer;
         this.opportunity = opportunity;
         this.random = random;
         this.work = work;
@@ -69,6 +79,7 @@ public final class Candidates {
             fit.address = (int) drawn;
             long[] page = index().page(fit.address);
             int row = CampaignIndex.row(fit.address);
+            fetched = buyer.fetch(fit.slot) + fetch(page, row);
             work.add(CampaignRules.cost(page, row, opportunity));
             if (work.isOutOfTime()) { // Then a dearer one, or one as dear, may have been missed.
                 return false;
@@ -79,6 +90,15 @@ public final class Candidates {
             sieve.countRejected();
         }
         return false;
+    }
+
+    /** Reads a usual row's rules and texts at once, so that their cache misses overlap. */
+    private static long fetch(long[] page, int row) {
+        long sum = 0;
+        for (int at = row, end = Math.min(row + USUAL_ROW_WORDS, page.length); at < end; at += WORDS_PER_LINE) {
+            sum += page[at];
+        }
+        return sum;
     }
 
     private boolean takeNextPrice() {

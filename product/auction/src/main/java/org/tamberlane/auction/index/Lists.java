@@ -11,7 +11,11 @@ final class Lists {
     static final long NO_PRICE = -1;
 
     private static final int LIST_BITS = 24;
-    private static final int LIST_MASK = (1 << LIST_BITS) - 1;
+
+    /** In an entry: its list stands at a posting that may fit, and the bound is that one's price. */
+    private static final int FITS = 1 << (LIST_BITS - 1);
+
+    private static final int LIST_MASK = FITS - 1;
 
     private final RequestKeys request;
     private final Sieve sieve;
@@ -50,11 +54,12 @@ final class Lists {
         }
         int count = 0;
         for (int layer = 0; layer < layers.length; layer++) {
-            Postings postings = layers[layer].postings();
-            for (int i = 0; i < request.count(); i++) {
-                keys[count] = request.get(i);
-                layerNumbers[count] = layer;
-                count += postings.probe(request.get(i));
+            for (int from = 0; from < request.count(); from += Long.SIZE) {
+                long hits = probe(layers[layer].postings(), from, Math.min(request.count(), from + Long.SIZE));
+                for (; hits != 0; hits &= hits - 1) {
+                    keys[count] = request.get(from + Long.numberOfTrailingZeros(hits));
+                    layerNumbers[count++] = layer;
+                }
             }
         }
         long length = 0;
@@ -66,13 +71,22 @@ final class Lists {
             ends[list] = postings.end(keys[list]);
             length += ends[list] - start;
             firstHeap[list] = entry(postings.priceBound(start), list);
-            sum += postings.signature(start);
+            sum += postings.fetch(keys[list]);
         }
         fetched = sum;
         listCount = count;
         LongHeaps.makeHeap(firstHeap, count, null);
         work.add(count);
         return length;
+    }
+
+    /** A bit for each of the keys that may have postings. It stores nothing, since later reads would wait to learn where. */
+    private long probe(Postings postings, int from, int to) {
+        long hits = 0;
+        for (int i = from; i < to; i++) {
+            hits |= (long) postings.probe(request.get(i)) << (i - from);
+        }
+        return hits;
     }
 
     void startImp() {
@@ -95,34 +109,52 @@ final class Lists {
             int list = (int) heap[0] & LIST_MASK;
             Layer layer = layers[layerNumbers[list]];
             Postings postings = layer.postings();
-            int from = positions[list];
-            int at = postings.skipOthers(from, ends[list], sieve.slots(), least);
-            work.addScanned(at - from);
+            int at = positions[list];
             work.add(1);
-            if (at != from) {
-                starts[list] = from == starts[list] ? Math.min(at, ends[list] - 1) : starts[list];
-                move(list, at, postings);
-            } else if (postings.priceBound(at) < bound(heap[0])) {
-                move(list, at, postings);
-            } else if (!Slots.has(sieve.slots(), postings.slot(at)) || !mayFit(layer, at, keys[list], signature)) {
-                sieve.countPassedOver();
-                move(list, at + 1, postings);
-            } else if (postings.price(at) < bound(heap[0])) { // Another list may have a dearer one.
-                replaceTop(entry(postings.price(at), list));
+            if ((heap[0] & FITS) == 0) {
+                search(layer, list, signature, least);
             } else {
-                best = postings.price(at);
+                best = bound(heap[0]);
                 least = best;
                 taken.add((long) postings.slot(at) << Integer.SIZE | postings.address(at));
+                sieve.countTaken();
                 move(list, at + 1, postings);
             }
         }
         return best;
     }
 
+    /** Moves the top list to its next posting that may fit, or that is too cheap for now. */
+    private void search(Layer layer, int list, long signature, long least) {
+        Postings postings = layer.postings();
+        long[] slots = sieve.slots();
+        int from = positions[list];
+        int end = ends[list];
+        int leastHead = postings.leastHead(least);
+        int at = postings.skipUnfunded(from, end, slots, leastHead);
+        if (at > from && from == starts[list]) {
+            starts[list] = Math.min(at, end - 1);
+            if (at == end || postings.reaches(at, leastHead)) {
+                postings.setHint(keys[list], starts[list]);
+            }
+        }
+        while (at < end && postings.reaches(at, leastHead)) {
+            if (mayFit(layer, at, keys[list], signature)) {
+                work.addScanned(at - from);
+                positions[list] = at;
+                replaceTop(entry(postings.price(at), list) | FITS);
+                return;
+            }
+            at = postings.skipUnfunded(at + 1, end, slots, leastHead);
+        }
+        work.addScanned(at - from);
+        positions[list] = at;
+        replaceTop(at < end ? entry(Math.min(postings.priceBound(at), least - 1), list) : heap[--heapSize]);
+    }
+
     private boolean mayFit(Layer layer, int at, long key, long ofImp) {
         long signature = layer.postings().signature(at);
-        return Signature.overlap(signature, ofImp)
-                && Signature.hasTag(signature, key)
+        return Signature.fits(signature, key, ofImp)
                 && !Slots.has(layer.replaced(), layer.postings().slot(at))
                 && ((signature & Signature.HAS_FINGERPRINTS) == 0
                         || request.pass(layer.postings().fingerprints(at)));

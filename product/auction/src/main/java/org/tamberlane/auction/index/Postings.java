@@ -6,7 +6,7 @@ import java.util.BitSet;
 
 /**
  * Says which of a layer's campaigns are filed under a key, dearest first. Prices here are millionths of a dollar for a
- * thousand impressions. Immutable.
+ * thousand impressions. Immutable but for hints.
  *
  * <p>It stores no keys, so now and then it names a campaign wrongly, which the campaign's rules then turn down. A key
  * picks a bucket, whose word in the directory holds a small Bloom filter and the start of the bucket's postings. So
@@ -18,15 +18,21 @@ import java.util.BitSet;
 final class Postings {
     static final long MAX_PRICE = -1L >>> Rows.ADDRESS_BITS;
 
-    private static final int POSTINGS_PER_BUCKET = 4;
+    private static final int POSTINGS_PER_BUCKET = 2;
     private static final int MIN_BUCKETS = 16;
     private static final int SLOT_BITS = 24;
+    private static final int FILTER_BITS = 24;
+    private static final int FILTER_SHIFT = Long.SIZE - FILTER_BITS;
+    private static final int MAX_HINT = 0xff;
+    private static final int DETAILS_PER_LINE = 4;
+    private static final int HEADS_PER_LINE = 16;
+    private static final int FETCHED_LINES = 8;
     private static final int ONE = Float.floatToRawIntBits(1);
 
     /** A bit for each sort of {@link Anchors} that it has. */
     final int anchorSorts;
 
-    /** The filter in the high half of each word. A last word holds only the end of the last bucket. */
+    /** Each word has the filter, the bucket's {@link #hint} and its start. A last word holds only the end of the last bucket. */
     private final long[] directory;
 
     /** The slot in the low bits, and in those that are left the first bits of {@link #roughPrice}. */
@@ -41,59 +47,57 @@ final class Postings {
     private final long[] fingerprints;
 
     /** A counting sort, which fills each bucket from its end with the cheapest first. */
-    Postings(SlotTable table, BitSet slots, int count) {
-        long[] order = new long[slots.cardinality()];
-        for (int i = 0, slot = -1; i < order.length; i++) {
-            slot = slots.nextSetBit(slot + 1);
-            order[i] = table.cpmMicroUsd[slot] << SLOT_BITS | slot;
-        }
-        Arrays.sort(order);
-        slotMask = -1 >>> Integer.numberOfLeadingZeros(slots.length());
+    Postings(SlotTable table, BitSet members, int count) {
+        int[] slots = members.stream().toArray();
+        slotMask = -1 >>> Integer.numberOfLeadingZeros(members.length());
         directory = new long[Math.max(MIN_BUCKETS, count / POSTINGS_PER_BUCKET) + 1];
         heads = new int[count];
         details = new long[Math.multiplyExact(2, count)];
 
+        // The rows are read once, in the order in which they mostly lie.
         var anchors = new Anchors();
-        var keys = new LongArrayList();
+        var keys = new LongArrayList(count);
+        int[] firstKeys = new int[slots.length + 1];
+        long[] prints = new long[slots.length];
+        long[] order = new long[slots.length];
         int sorts = 0;
-        boolean anyFingerprints = false;
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            sorts |= 1 << anchors.read(table.page(slot), table.row(slot));
-            anyFingerprints |= anchors.fingerprints() != Fingerprints.ANY;
-            countKeys(anchors, keys);
+        boolean anyPrints = false;
+        for (int i = 0; i < slots.length; i++) {
+            sorts |= 1 << anchors.read(table.page(slots[i]), table.row(slots[i]));
+            anchors.addTo(keys);
+            firstKeys[i + 1] = keys.size();
+            prints[i] = anchors.fingerprints();
+            anyPrints |= prints[i] != Fingerprints.ANY;
+            order[i] = table.cpmMicroUsd[slots[i]] << SLOT_BITS | i;
         }
         anchorSorts = sorts;
-        fingerprints = new long[anyFingerprints ? count : 0];
+        fingerprints = new long[anyPrints ? count : 0];
+        countKeys(keys.elements());
+        Arrays.sort(order);
+        for (long rank : order) {
+            int i = (int) rank & IndexWriter.MAX_SLOT;
+            file(slots[i], table, prints[i], keys.elements(), firstKeys[i], firstKeys[i + 1]);
+        }
+    }
+
+    /** Leaves each word of the directory with its filter and its bucket's end. */
+    private void countKeys(long[] keys) {
+        for (int i = 0; i < heads.length; i++) {
+            directory[bucket(keys[i])] = (directory[bucket(keys[i])] + 1) | filterBits(keys[i]);
+        }
         for (int bucket = 1; bucket < directory.length; bucket++) {
             directory[bucket] += (int) directory[bucket - 1];
         }
-        for (long rank : order) {
-            file((int) rank & IndexWriter.MAX_SLOT, table, anchors, keys);
-        }
     }
 
-    private void countKeys(Anchors anchors, LongArrayList keys) {
-        keys.clear();
-        anchors.addTo(keys);
-        for (int i = 0; i < keys.size(); i++) {
-            long key = keys.getLong(i);
-            directory[bucket(key)] = (directory[bucket(key)] + 1) | filterBits(key);
-        }
-    }
-
-    private void file(int slot, SlotTable table, Anchors anchors, LongArrayList keys) {
-        anchors.read(table.page(slot), table.row(slot));
-        keys.clear();
-        anchors.addTo(keys);
-        long prints = anchors.fingerprints();
+    private void file(int slot, SlotTable table, long prints, long[] keys, int from, int to) {
         long price = table.cpmMicroUsd[slot];
         long signature = table.signatures[slot] | (prints == Fingerprints.ANY ? 0 : Signature.HAS_FINGERPRINTS);
-        for (int i = 0; i < keys.size(); i++) {
-            long key = keys.getLong(i);
-            int at = (int) --directory[bucket(key)];
+        for (int i = from; i < to; i++) {
+            int at = (int) --directory[bucket(keys[i])];
             heads[at] = leastHead(price) | slot;
             details[2 * at] = price << Rows.ADDRESS_BITS | table.addresses[slot];
-            details[2 * at + 1] = signature | Signature.tag(key);
+            details[2 * at + 1] = signature | Signature.tag(keys[i]);
             if (prints != Fingerprints.ANY) {
                 fingerprints[at] = prints;
             }
@@ -107,7 +111,7 @@ final class Postings {
     /** 0 for most keys without postings, and otherwise 1. It has no branch, so that many probes can wait for memory at once. */
     int probe(long key) {
         long missing = filterBits(key) & ~directory[bucket(key)];
-        return (int) (((missing >>> Integer.SIZE) - 1) >>> (Long.SIZE - 1));
+        return (int) (((missing >>> FILTER_SHIFT) - 1) >>> (Long.SIZE - 1));
     }
 
     /** The first posting of the key's bucket. */
@@ -119,14 +123,50 @@ final class Postings {
         return (int) directory[bucket(key) + 1];
     }
 
-    /** The first posting in a range whose slot is in a bitmap, or that is cheaper than a price, or else {@code to}. */
-    int skipOthers(int from, int to, long[] slots, long leastPrice) {
-        int least = leastHead(leastPrice);
+    /**
+     * Reads the memory that a search of the key's bucket is likely to need, so that its cache misses overlap: the heads down to
+     * where the last one first found money, and the details there.
+     */
+    long fetch(long key) {
+        long word = directory[bucket(key)];
+        int start = (int) word;
+        int likely = start + DETAILS_PER_LINE * hint(word);
+        int last = end(key) - 1;
+        long sum = 0;
+        for (int line = 0; line < FETCHED_LINES; line++) {
+            sum += details[2 * Math.min(likely + line * DETAILS_PER_LINE, last) + 1];
+        }
+        sum += heads[Math.min(likely + HEADS_PER_LINE, last)];
+        for (int at = likely; at > start; at -= HEADS_PER_LINE) {
+            sum += heads[at];
+        }
+        return sum;
+    }
+
+    /** Notes where a search of the key's bucket first found money. Threads may race, since the rest of the word never changes. */
+    void setHint(long key, int at) {
+        long word = directory[bucket(key)];
+        int hint = Math.min((at - (int) word) / DETAILS_PER_LINE, MAX_HINT);
+        if (hint != hint(word)) {
+            directory[bucket(key)] = word ^ (long) (hint ^ hint(word)) << Integer.SIZE;
+        }
+    }
+
+    private static int hint(long word) {
+        return (int) (word >>> Integer.SIZE) & MAX_HINT;
+    }
+
+    /** The first posting in a range whose slot is in a bitmap, or that does not reach a {@link #leastHead}, or else {@code to}. */
+    int skipUnfunded(int from, int to, long[] slots, int leastHead) {
         int at = from;
-        while (at < to && heads[at] >= least && !Slots.has(slots, heads[at] & slotMask)) {
+        while (at < to && reaches(at, leastHead) && !Slots.has(slots, slot(at))) {
             at++;
         }
         return at;
+    }
+
+    boolean reaches(int at, int leastHead) {
+        return heads[at] >= leastHead;
     }
 
     int slot(int at) {
@@ -154,7 +194,8 @@ final class Postings {
         return fingerprints[at];
     }
 
-    private int leastHead(long price) {
+    /** A posting whose head is less than this is cheaper than the price. */
+    int leastHead(long price) {
         return roughPrice(price) & ~slotMask;
     }
 
@@ -169,6 +210,7 @@ final class Postings {
     }
 
     private static long filterBits(long key) {
-        return (long) (1 << (key >>> 12) | 1 << (key >>> 18)) << Integer.SIZE;
+        return (1L << FILTER_SHIFT << (((key >>> 8 & 0xff) * FILTER_BITS) >>> 8))
+                | (1L << FILTER_SHIFT << (((key >>> 16 & 0xff) * FILTER_BITS) >>> 8));
     }
 }

@@ -9,7 +9,7 @@ import org.tamberlane.auction.rules.Opportunity;
  * spent on candidates as the {@link Exclusions} cost, those are taken out, once for the request. Reused by one thread.
  */
 final class Sieve {
-    /** What reading a campaign's rules costs, in units of passing one over by its posting. */
+    /** What reading a campaign's rules costs, in units of taking one from the {@link Lists}. */
     private static final int REJECTION_COST = 16;
 
     /** What sifting costs in those units: this, and one for every so many words of the bitmap. */
@@ -48,7 +48,7 @@ final class Sieve {
         return slots;
     }
 
-    void countPassedOver() {
+    void countTaken() {
         spend(1);
     }
 

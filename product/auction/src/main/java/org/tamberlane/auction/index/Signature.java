@@ -39,21 +39,19 @@ final class Signature {
 
     private Signature() {}
 
-    static boolean overlap(long campaign, long imp) {
-        long shared = campaign & imp;
-        return (shared & FORMATS) != 0
-                && (shared & COUNTRIES) != 0
-                && (shared & DEVICES) != 0
-                && (shared & (OPEN_AUCTION | DEAL)) != 0;
+    /** Whether a posting has the key's {@link #tag} and shares a bit with the imp in each part. It has one branch, as it is hard to predict. */
+    static boolean fits(long posting, long key, long imp) {
+        long shared = posting & imp;
+        long anyEmpty = ((shared & FORMATS) - 1)
+                | ((shared & COUNTRIES) - 1)
+                | ((shared & DEVICES) - 1)
+                | ((shared & (OPEN_AUCTION | DEAL)) - 1);
+        return (anyEmpty | -((posting ^ tag(key)) >>> TAG_SHIFT)) >= 0;
     }
 
     /** A posting fills the word's other bits with some of its key, to tell it from the other keys of its bucket. */
     static long tag(long key) {
         return key >>> 24 << TAG_SHIFT;
-    }
-
-    static boolean hasTag(long signature, long key) {
-        return (signature ^ tag(key)) >>> TAG_SHIFT == 0;
     }
 
     /** For an offer whose row starts at word 0. */

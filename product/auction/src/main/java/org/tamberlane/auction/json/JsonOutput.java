@@ -62,13 +62,14 @@ public final class JsonOutput {
         return this;
     }
 
-    /** Appends bytes that lie eight to a word, the first in the lowest bits. */
-    public JsonOutput raw(long[] words, int from, int count) {
+    /** Appends some of the bytes that lie eight to a word from word {@code base} on, the first in the lowest bits. It reads a word past them. */
+    public JsonOutput raw(long[] words, int base, int offset, int count) {
         makeRoom(count + Long.BYTES);
         byte[] target = bytes;
-        int start = length;
-        for (int i = 0; i < (count + Long.BYTES - 1) >>> 3; i++) {
-            LONGS.set(target, start + Long.BYTES * i, words[from + i]);
+        int shift = Byte.SIZE * (offset & 7);
+        int word = base + (offset >>> 3);
+        for (int at = length, end = length + count; at < end; at += Long.BYTES, word++) {
+            LONGS.set(target, at, words[word] >>> shift | words[word + 1] << 1 << ~shift);
         }
         length += count;
         return this;

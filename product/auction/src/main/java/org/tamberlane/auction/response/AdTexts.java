@@ -16,58 +16,66 @@ import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Protocols;
 
 /**
- * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. They end its row: first
- * where each creative's {@link Template}s start, and then those. One is the creative's id, and the next has the fixed fields
+ * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. They end its row: where its {@link TextPool}
+ * and each creative's {@link Template}s start, then those templates, then the pool. A creative's first template is its id, and the next has the fixed fields
  * and the markup, short of its closing quote. Any more are a {@link NativeMarkup}. An instance writes them, for one thread.
  */
 public final class AdTexts {
     private final Clauses out;
+    private final TextPool pool = new TextPool();
     private final Template template;
     private final Crid crid = new Crid();
 
     public AdTexts(Clauses out) {
         this.out = out;
-        template = new Template(out);
+        template = new Template(out, pool);
     }
 
     /** Ends the row that starts at word 0. */
     public void write(Offer offer) {
         int starts = out.size();
         List<Creative> creatives = offer.creatives();
-        for (int i = 0; i < creatives.size(); i++) {
+        pool.clear();
+        for (int i = 0; i <= creatives.size(); i++) {
             out.add(0);
         }
         for (int i = 0; i < creatives.size(); i++) {
             int start = out.size();
             write(offer.id(), creatives.get(i));
-            out.words()[starts + i] = (long) (out.size() - start) << Integer.SIZE | start;
+            out.words()[starts + 1 + i] = Clauses.pack(start, out.size());
         }
+        int poolStart = out.size();
+        pool.writeTo(out);
+        out.words()[starts] = Clauses.pack(poolStart, out.size());
     }
 
-    /** Roughly how many bytes the bid's creative takes. */
+    /** Roughly the most bytes that the bid's creative can take. */
     public static long size(Bid bid) {
-        return Long.BYTES * (entry(bid) >>> Integer.SIZE);
+        long pool = range(bid, 0);
+        return (long) Long.BYTES * (Clauses.low(pool) - Clauses.high(pool));
     }
 
     public static void fillCreativeId(Bid bid, JsonOutput id) {
-        Template.fill(bid.page(), bid.row() + (int) entry(bid), 0, 0, id);
+        int start = bid.row() + Clauses.high(range(bid, 1 + bid.fit.creativeIndex));
+        Template.fill(bid.page(), start, bid.row() + Clauses.high(range(bid, 0)), 0, id);
     }
 
-    /** Appends the creative's fields to a response that stops inside a string. The billing URL is a range of it. */
-    static void fill(Bid bid, int urlFrom, int urlTo, JsonOutput response) {
+    /** Appends the creative's fields to a response that stops inside a string. {@code url} is as in {@link Template#fill}. */
+    static void fill(Bid bid, long url, JsonOutput response) {
         long[] words = bid.page();
-        long entry = entry(bid);
-        int start = bid.row() + (int) entry;
-        int next = Template.fill(words, Clauses.end(words, start), urlFrom, urlTo, response);
-        if (next < start + (int) (entry >>> Integer.SIZE)) {
-            NativeMarkup.fill(words, bid.fit.ad, next, bid.imp().nativeSlot, urlFrom, urlTo, response);
+        int row = bid.row();
+        int pool = row + Clauses.high(range(bid, 0));
+        long templates = range(bid, 1 + bid.fit.creativeIndex);
+        int next = Template.fill(words, Clauses.end(words, row + Clauses.high(templates)), pool, url, response);
+        if (next < row + Clauses.low(templates)) {
+            NativeMarkup.fill(words, bid.fit.ad, next, bid.imp().nativeSlot, pool, url, response);
         }
     }
 
-    /** The length of its templates above their start in the row. */
-    private static long entry(Bid bid) {
+    /** A start in the row, above its end. */
+    private static long range(Bid bid, int part) {
         long[] words = bid.page();
-        return words[CampaignRules.texts(words, bid.row()) + bid.fit.creativeIndex];
+        return words[CampaignRules.texts(words, bid.row()) + part];
     }
 
     private void write(String campaignId, Creative creative) {

@@ -46,8 +46,8 @@ final class NativeMarkup {
         }
     }
 
-    /** {@code ad} is where its rules start, and {@code first} its templates. The billing URL is a range of the response. */
-    static void fill(long[] words, int ad, int first, NativeSlot slot, int urlFrom, int urlTo, JsonOutput out) {
+    /** {@code ad} is where its rules start, and {@code first} its templates. The rest is as in {@link Template#fill}. */
+    static void fill(long[] words, int ad, int first, NativeSlot slot, int pool, long url, JsonOutput out) {
         int olderLink = Clauses.end(words, first);
         out.raw(slot.wrapped ? WRAPPED_START : START);
         char separator = '[';
@@ -62,13 +62,13 @@ final class NativeMarkup {
                 Template.fill(
                         words,
                         template,
-                        urlFrom,
-                        urlTo,
+                        pool,
+                        url,
                         out.raw(separator).raw(ASSET_ID).number(wanted.id));
                 separator = ',';
             }
         }
-        Template.fill(words, slot.takesEventPixels ? first : olderLink, urlFrom, urlTo, out);
+        Template.fill(words, slot.takesEventPixels ? first : olderLink, pool, url, out);
         out.raw(slot.wrapped ? "}}" : "}");
     }
 

@@ -7,6 +7,7 @@ import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.Deal;
+import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Fit;
 
 /** Writes a bid response. */
@@ -54,11 +55,11 @@ public final class ResponseWriter {
         }
         int urlFrom = out.raw(WIN_URL).length();
         reservation.writeWinUrl(bid, out);
-        int urlTo = out.length();
+        long url = Clauses.pack(urlFrom, out.length() - urlFrom);
         if (exchange.finalLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }
-        AdTexts.fill(bid, urlFrom, urlTo, out);
+        AdTexts.fill(bid, url, out);
         out.raw(exchange.bidEnd());
     }
 

@@ -1,36 +1,42 @@
 package org.tamberlane.auction.response;
 
 import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.Words;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.campaign.Creative;
 
 /**
  * Text of a bid that is written ahead, with gaps for the billing URL. It is one of a row's {@link Clauses}, whose body has
- * a clause for each piece between the gaps. A piece's operand is its number of bytes. An instance writes templates, for one thread.
+ * a word for each gap and for each piece of the row's {@link TextPool}. An instance writes templates, for one thread.
  */
 final class Template {
     private static final String MACRO = Creative.BILLING_MACRO;
+    private static final long GAP = -1;
 
-    /** The piece being written. */
-    final JsonOutput text = new JsonOutput();
-
+    private final JsonOutput text = new JsonOutput();
     private final JsonOutput escapedOnce = new JsonOutput();
     private final Clauses out;
+    private final TextPool pool;
     private int clause;
 
-    Template(Clauses out) {
+    Template(Clauses out, TextPool pool) {
         this.out = out;
+        this.pool = pool;
     }
 
-    /** Appends the template at {@code clause} to a response, and returns where the next clause starts. */
-    static int fill(long[] words, int clause, int urlFrom, int urlTo, JsonOutput out) {
+    /**
+     * Appends the template at {@code clause} to a response, and returns where the next clause starts.
+     *
+     * @param pool where the row's pool starts
+     * @param url the billing URL's start in the response, above its length
+     */
+    static int fill(long[] words, int clause, int pool, long url, JsonOutput out) {
         int end = Clauses.end(words, clause);
-        for (int piece = clause + 1; piece < end; piece = Clauses.end(words, piece)) {
-            if (piece > clause + 1) {
-                out.raw(out.bytes(), urlFrom, urlTo - urlFrom);
+        for (int at = clause + 1; at < end; at++) {
+            if (words[at] == GAP) {
+                out.raw(out.bytes(), Clauses.high(url), Clauses.low(url));
+            } else {
+                out.raw(words, pool, Clauses.high(words[at]), Clauses.low(words[at]));
             }
-            out.raw(words, piece + 1, Clauses.operand(words[piece]));
         }
         return end;
     }
@@ -47,7 +53,8 @@ final class Template {
         int from = 0;
         for (int macro = markup.indexOf(MACRO); macro >= 0; macro = markup.indexOf(MACRO, from)) {
             escaped(markup.substring(from, macro), escapedTwice);
-            endPiece();
+            endText();
+            out.add(GAP);
             from = macro + MACRO.length();
         }
         escaped(markup.substring(from), escapedTwice);
@@ -64,16 +71,12 @@ final class Template {
     }
 
     void close() {
-        endPiece();
+        endText();
         out.close(clause);
     }
 
-    private void endPiece() {
-        int piece = out.open(0, text.length());
-        for (int at = 0; at < text.length(); at += Long.BYTES) {
-            out.add(Words.part(text.bytes(), at, Math.min(Long.BYTES, text.length() - at)));
-        }
-        out.close(piece);
+    private void endText() {
+        pool.add(text.bytes(), text.length(), out);
         text.clear();
     }
 }

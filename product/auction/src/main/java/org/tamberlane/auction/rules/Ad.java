@@ -180,23 +180,27 @@ final class Ad {
     private static void writeCategories(Creative creative, Clauses out) {
         int clause = out.open(CATEGORIES, creative.categoryTaxonomy());
         List<String> codes = Entries.categoriesOf(creative);
-        List<List<Category>> meanings =
-                codes.stream().map(code -> Categories.of(code, creative)).toList();
-        for (int i = 0; i < codes.size(); i++) {
-            if (meanings.get(i).isEmpty()) {
-                writeCategory(codes.get(i), NOT_PUBLIC, out);
+        for (String code : codes) {
+            List<Category> meant = Categories.of(code, creative);
+            if (meant.isEmpty()) {
+                writeCategory(code, NOT_PUBLIC, out);
             }
-            for (Category category : meanings.get(i)) {
-                // IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more.
-                if (meanings.stream()
-                        .noneMatch(other -> other.size() == 1
-                                && other.getFirst().number != category.number
-                                && other.getFirst().isWithin(category))) {
-                    writeCategory(codes.get(i), category.number, out);
+            for (Category category : meant) {
+                if (codes.size() == 1 || !hasNarrower(category, codes, creative)) {
+                    writeCategory(code, category.number, out);
                 }
             }
         }
         out.close(clause);
+    }
+
+    /** IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more. */
+    private static boolean hasNarrower(Category category, List<String> codes, Creative creative) {
+        return codes.stream()
+                .map(code -> Categories.of(code, creative))
+                .anyMatch(other -> other.size() == 1
+                        && other.getFirst().number != category.number
+                        && other.getFirst().isWithin(category));
     }
 
     private static void writeCategory(String code, int number, Clauses out) {

@@ -50,15 +50,15 @@ public final class Clauses {
         return -1;
     }
 
-    static long pack(int high, int low) {
+    public static long pack(int high, int low) {
         return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
     }
 
-    static int high(long word) {
+    public static int high(long word) {
         return (int) (word >> Integer.SIZE);
     }
 
-    static int low(long word) {
+    public static int low(long word) {
         return (int) word;
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.status.MatchCounts;
 
 /**
  * What all bidding threads share.
@@ -11,7 +12,7 @@ import org.tamberlane.escrow.wallet.Wallet;
  * @param wallets one for each shard
  */
 public record BidderParts(
-        String region, CampaignIndexer campaigns, List<Wallet> wallets, SourceWatch sources, Funnel funnel) {
+        String region, CampaignIndexer campaigns, List<Wallet> wallets, SourceWatch sources, MatchCounts matches) {
     public BidderParts {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         wallets = new ArrayList<>(wallets);

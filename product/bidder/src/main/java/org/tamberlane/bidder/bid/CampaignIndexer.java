@@ -36,6 +36,9 @@ public final class CampaignIndexer {
     /** So long a run of definitions keeps new prices, and smaller definitions, waiting. */
     private static final long RUN_NANOS = 20_000_000;
 
+    /** Before any request comes, a longer run spares filing the same campaigns again and again. */
+    private static final long LOADING_RUN_NANOS = 1_000_000_000;
+
     /** A run also keeps the collector busy, so a bulk edit at full speed would take processors from the requests. */
     private static final int REST_PER_RUN = 2;
 
@@ -187,7 +190,7 @@ public final class CampaignIndexer {
 
     private void indexSome() {
         var slotsAndRevisions = new LongArrayList();
-        long untilNanos = System.nanoTime() + RUN_NANOS;
+        long untilNanos = System.nanoTime() + (paced ? RUN_NANOS : LOADING_RUN_NANOS);
         synchronized (writer) {
             for (Pending next; System.nanoTime() - untilNanos < 0 && (next = takePending()) != null; ) {
                 int slot = slot(next.shard(), next.definition().campaign());

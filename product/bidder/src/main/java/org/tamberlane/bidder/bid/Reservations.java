@@ -20,6 +20,7 @@ import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.status.MatchCounts;
 
 /**
  * The money behind one thread's response. Between {@link #open} and {@link #take} it reserves for each bid, under one
@@ -206,6 +207,13 @@ final class Reservations implements Buyer {
     }
 
     @Override
+    public long fetch(int slot) {
+        int campaign = slot / shards.length;
+        int shard = slot - campaign * shards.length;
+        return shards[shard].permit.fetch(campaign) + parts.matches().bids(shard, campaign);
+    }
+
+    @Override
     public @Nullable Reservation reserve(Bid bid) {
         int slot = bid.slot();
         int campaign = slot / shards.length;
@@ -286,6 +294,11 @@ final class Reservations implements Buyer {
 
     @Override
     public void countMatches(int slot, MatchOutcome outcome, int impressions) {
-        parts.funnel().count(slot % shards.length, slot / shards.length, outcome, impressions);
+        MatchCounts.End end = switch (outcome) {
+            case BID -> MatchCounts.End.BID;
+            case OUTBID -> MatchCounts.End.OUTBID;
+            case NO_MONEY -> MatchCounts.End.UNFUNDED;
+        };
+        parts.matches().add(slot % shards.length, slot / shards.length, end, impressions);
     }
 }

@@ -32,7 +32,6 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
-import org.tamberlane.bidder.bid.Funnel;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
@@ -195,8 +194,8 @@ public final class Rehearsal {
                 "http://rehearsal.invalid",
                 Map.of("0", key.getBytes(UTF_8)),
                 "0");
-        var parts = new BidderParts(
-                "rehearsal", campaigns, List.of(money.wallet()), money.sources(), Funnel.into(new MatchCounts(1)));
+        var parts =
+                new BidderParts("rehearsal", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
                 new ListenerSettings(

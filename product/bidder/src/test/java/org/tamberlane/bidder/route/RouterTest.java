@@ -36,6 +36,7 @@ import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
+import org.tamberlane.status.MatchCounts;
 
 /** The request path over a real index and wallet, with a client that the test controls. */
 @Timeout(60)
@@ -57,7 +58,7 @@ class RouterTest {
     private final Router router = new Router(
             () -> settings,
             new BidEndpoint(
-                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), (_, _, _, _) -> {}),
+                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1)),
                     0),
             List.of(),
             (_, _) -> {},

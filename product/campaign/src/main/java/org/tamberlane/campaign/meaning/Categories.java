@@ -43,6 +43,8 @@ public final class Categories {
     private static final List<Category> ALL = new ArrayList<>();
     private static final Map<String, Meanings> BY_SPELLING = new HashMap<>();
 
+    private static final Map<String, List<Category>> BY_FIRST_CODE = new HashMap<>();
+
     static {
         load();
     }
@@ -127,10 +129,12 @@ public final class Categories {
 
     /** What one of a creative's {@link Entries#categoriesOf categories} stands for. None unless it is public. */
     public static List<Category> of(String category, Creative creative) {
+        if (Entries.isIabCode(category)) {
+            return Objects.requireNonNull(BY_FIRST_CODE.get(category));
+        }
         int taxonomy = creative.categoryTaxonomy();
         List<String> spellings = spellings(category);
         boolean known = taxonomy == FIRST_TAXONOMY
-                || Entries.isIabCode(category)
                 || spellings.stream()
                         .allMatch(each ->
                                 Objects.requireNonNull(BY_SPELLING.get(each)).isCodeIn(taxonomy));
@@ -197,6 +201,7 @@ public final class Categories {
                 category.links = new int[] {parent * Category.CHILDREN + child};
                 category.reach = category.links;
                 first.put(category.code, category);
+                BY_FIRST_CODE.put(category.code, List.of(category));
             }
             addName(Integer.toString(parent), Objects.requireNonNull(first.get("IAB" + parent)));
         }

@@ -82,6 +82,9 @@ public final class Entries {
 
     /** None if they tell an exchange nothing, as words in place of the first IAB taxonomy's codes do. */
     public static List<String> categoriesOf(Creative creative) {
+        if (IAB_CODES.containsAll(creative.categories())) {
+            return creative.categories();
+        }
         List<String> codes = new ArrayList<>();
         creative.categories().forEach(entry -> codes.addAll(categories(entry).values()));
         return creative.categoryTaxonomy() != 1 || codes.stream().anyMatch(Entries::isIabCode) ? codes : List.of();

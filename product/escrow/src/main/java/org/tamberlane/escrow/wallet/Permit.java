@@ -50,6 +50,14 @@ public final class Permit {
         return slices.reserve(campaign, revision, nanoUsd);
     }
 
+    /** Reads the memory that {@link #reserve} needs, so that its cache misses can overlap the caller's. Returns any number. */
+    public long fetch(int campaign) {
+        int row = slices.rowOf(campaign);
+        return row == REFUSED
+                ? 0
+                : slices.get(row, Slice.REVISION) + slices.get(row, Slice.AVAILABLE) + slices.get(row, HeldAccount.KEY);
+    }
+
     /** Of money that is reserved. */
     public int generation(int row) {
         return (int) slices.get(row, HeldAccount.KEY);
