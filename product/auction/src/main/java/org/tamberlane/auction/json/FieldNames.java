@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** Finds a {@link Field} by its name, through a perfect hash of the name's length and first bytes. */
@@ -17,37 +18,31 @@ final class FieldNames {
             .filter(constant -> numberOf(constant) != Field.NONE)
             .collect(toMap(FieldNames::numberOf, constant -> jsonName(constant.getName())));
 
-    /** A name is two words: its first seven bytes with its length, and its next eight. */
-    private static final int HEAD_BYTES = 7;
+    /** For each field: its name's {@link #head}, and its last eight bytes if it has as many. */
+    private static final long[] HEADS = new long[256];
 
-    private static final int LONGEST = HEAD_BYTES + Long.BYTES;
-
-    /** Two for each length, with one for all that are too long. */
-    private static final long[] MASKS = new long[2 * (LONGEST + 2)];
-
-    /** Two for each field. */
-    private static final long[] WORDS = new long[2 * 256];
-
+    private static final long[] TAILS = new long[256];
     private static final byte[] FIELD_BY_SLOT = new byte[1 << SLOT_BITS];
     private static final long MULTIPLIER = fill();
 
     private FieldNames() {}
 
-    /** Takes no branch. The array must have 16 bytes from the name's start. */
+    /** The array must have eight bytes from the name's start. */
     static int find(byte[] bytes, int from, int length) {
-        int cut = Math.min(length, LONGEST + 1);
-        long head = head(bytes, from, cut);
+        long head = head(bytes, from, length);
         int field = FIELD_BY_SLOT[slot(head, MULTIPLIER)] & 0xff;
-        long difference = (WORDS[2 * field] ^ head) | (WORDS[2 * field + 1] ^ tail(bytes, from, cut));
-        return field | (int) ((difference | -difference) >> 63);
+        if (HEADS[field] != head) {
+            return Field.NONE;
+        }
+        return length < Long.BYTES
+                        || (length < 2 * Long.BYTES && TAILS[field] == Words.whole(bytes, from + length - Long.BYTES))
+                ? field
+                : Field.NONE;
     }
 
+    /** The first seven bytes, with the length in the place of the eighth. */
     private static long head(byte[] bytes, int from, int length) {
-        return (Words.whole(bytes, from) & MASKS[2 * length]) | (long) length << (Byte.SIZE * HEAD_BYTES);
-    }
-
-    private static long tail(byte[] bytes, int from, int length) {
-        return Words.whole(bytes, from + HEAD_BYTES) & MASKS[2 * length + 1];
+        return (Words.whole(bytes, from) & ((1L << (Byte.SIZE * Math.min(length, 7))) - 1)) | (long) length << 56;
     }
 
     private static int slot(long head, long multiplier) {
@@ -72,26 +67,22 @@ final class FieldNames {
 
     /** Draws multipliers until one gives each field a slot of its own, which takes a few dozen. */
     private static long fill() {
-        for (int length = 0; length <= LONGEST; length++) {
-            for (int i = 0; i < length; i++) {
-                MASKS[2 * length + (i < HEAD_BYTES ? 0 : 1)] |= 0xffL << (Byte.SIZE * (i < HEAD_BYTES ? i : i - HEAD_BYTES));
+        for (int field = 0; field < NAMES.size(); field++) {
+            byte[] name = Objects.requireNonNull(NAMES.get(field)).getBytes(US_ASCII);
+            int length = name.length;
+            HEADS[field] = head(Arrays.copyOf(name, Long.BYTES), 0, length);
+            TAILS[field] = length < Long.BYTES ? 0 : Words.whole(name, length - Long.BYTES);
+            if (length >= 2 * Long.BYTES) {
+                throw new IllegalStateException("a field's name is too long for its head and tail");
             }
         }
-        NAMES.forEach((field, name) -> {
-            if (name.length() > LONGEST) {
-                throw new IllegalStateException(name + " is longer than " + LONGEST + " characters");
-            }
-            byte[] bytes = Arrays.copyOf(name.getBytes(US_ASCII), LONGEST);
-            WORDS[2 * field] = head(bytes, 0, name.length());
-            WORDS[2 * field + 1] = tail(bytes, 0, name.length());
-        });
         for (var random = new SplittableRandom(1); ; ) {
             long multiplier = random.nextLong();
             Arrays.fill(FIELD_BY_SLOT, (byte) 0);
             boolean perfect = true;
             // The first field goes last, since an empty slot looks as if it held that one.
             for (int field = NAMES.size() - 1; field >= 0 && perfect; field--) {
-                int slot = slot(WORDS[2 * field], multiplier);
+                int slot = slot(HEADS[field], multiplier);
                 perfect = FIELD_BY_SLOT[slot] == 0;
                 FIELD_BY_SLOT[slot] = (byte) field;
             }

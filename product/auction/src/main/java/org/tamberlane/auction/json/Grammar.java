@@ -8,25 +8,27 @@ import static org.tamberlane.auction.json.Sweeps.COLONS;
 import static org.tamberlane.auction.json.Sweeps.COMMAS;
 import static org.tamberlane.auction.json.Sweeps.DIGITS;
 import static org.tamberlane.auction.json.Sweeps.MINUSES;
-import static org.tamberlane.auction.json.Sweeps.NEW;
 import static org.tamberlane.auction.json.Sweeps.OPENINGS;
 import static org.tamberlane.auction.json.Sweeps.OVERLAP;
 import static org.tamberlane.auction.json.Sweeps.POINTS;
 import static org.tamberlane.auction.json.Sweeps.QUOTES;
-import static org.tamberlane.auction.json.Sweeps.STOPS;
 import static org.tamberlane.auction.json.Sweeps.STRIDE;
 import static org.tamberlane.auction.json.Sweeps.WINDOW_MASKS;
 import static org.tamberlane.auction.json.Sweeps.ZEROS;
 
 /**
- * Checks that an {@link Outline} that starts with a brace is one JSON object. It
+ * Checks that an {@link Outline} that starts with a brace is one JSON object, and finds where its values end. It
  * works on masks of 64 marks, in which {@code x << 1} is the marks that follow those of {@code x}. A <em>literal</em> is
  * a number, {@code true}, {@code false} or {@code null}.
  */
 final class Grammar {
     static final int MAX_DEPTH = 64;
 
+    /** The marks of a window that the one before did not have. */
+    private static final long NEW = -1L << OVERLAP;
+
     private final Outline outline;
+    private long[] masks = {};
 
     /** A bit for each open value, set for objects, the innermost lowest. The highest is the document's own. */
     private long open;
@@ -42,7 +44,10 @@ final class Grammar {
     void check(Sweeps sweeps) {
         int end = outline.end;
         int windows = (end - OVERLAP + STRIDE - 1) / STRIDE;
-        sweeps.maskWindows(outline.marks, windows, outline.windowMasks);
+        if (masks.length < WINDOW_MASKS * windows) {
+            masks = new long[WINDOW_MASKS * (outline.marks.length / STRIDE + 1)];
+        }
+        sweeps.maskWindows(outline.marks, windows, masks);
         open = 1;
         checkedUntil = 0;
         long names = 0;
@@ -54,9 +59,35 @@ final class Grammar {
         }
     }
 
+    /** The mark after the end of an object or array that starts at this one. */
+    int afterContainer(int start) {
+        int window = (start - OVERLAP) / STRIDE;
+        long ahead = -1L << (start - STRIDE * window);
+        for (int depth = 0; ; window++, ahead = NEW) {
+            long openings = masks[WINDOW_MASKS * window + OPENINGS] & ahead;
+            for (long rest = masks[WINDOW_MASKS * window + CLOSINGS] & ahead; rest != 0; rest &= rest - 1) {
+                if (--depth + Long.bitCount(openings & (rest ^ (rest - 1))) == 0) {
+                    return STRIDE * window + Long.numberOfTrailingZeros(rest) + 1;
+                }
+            }
+            depth += Long.bitCount(openings);
+        }
+    }
+
+    /** The mark after the end of a literal that starts at this one. */
+    int afterLiteral(int start) {
+        for (int at = start; ; at += Long.BYTES) {
+            long word = Words.whole(outline.marks, at);
+            long ends = Words.firstOf(word, ',') | Words.firstOf(word | BRACE_BIT * Words.EACH_BYTE, '}');
+            if (ends != 0) {
+                return at + (Long.numberOfTrailingZeros(ends) >>> 3);
+            }
+        }
+    }
+
     /** Returns the marks at which fields' names start. */
     private long checkWindow(int at, int first, long earlierNames) {
-        long[] masks = outline.windowMasks;
+        long[] masks = this.masks;
         int last = Math.min(outline.end - 1 - first, BLOCK);
         long beforeLast = ~(-2L << (last - 1));
         long own = (beforeLast << 1) & NEW;
@@ -82,8 +113,6 @@ final class Grammar {
             throw outline.malformedAt(first + Long.numberOfTrailingZeros(faults & own));
         }
         checkLiterals(literals, own, at, first);
-        masks[at + COLONS] = colons & own;
-        masks[at + STOPS] = Steps.NOT_YET;
         return names;
     }
 
@@ -121,7 +150,6 @@ final class Grammar {
 
     /** Numbers such as 0, -12 and 3.45 pass by their masks alone, and any other literal is read. */
     private void checkLiterals(long literals, long own, int at, int first) {
-        long[] masks = outline.windowMasks;
         long starts = literals & ~(literals << 1);
         long digits = masks[at + DIGITS];
         long points = masks[at + POINTS];

@@ -22,7 +22,6 @@ public final class JsonValues {
 
     private final Outline outline = new Outline();
     private final Grammar grammar = new Grammar(outline);
-    private final Steps steps = new Steps(outline);
     private final Escapes escapes = new Escapes();
     private final Text text = new Text();
     private final Text literal = new Text();
@@ -30,6 +29,9 @@ public final class JsonValues {
 
     /** The mark at which the next value starts, or the one that follows the last value. */
     private int at;
+
+    /** No backslash lies between the last text that was read and this index of the bytes. */
+    private int plainUntil;
 
     private long openLists;
     private boolean doubt;
@@ -59,6 +61,7 @@ public final class JsonValues {
         boolean marked = length >= 3 && Words.part(bytes, offset, 3) == BYTE_ORDER_MARK;
         outline.draw(sweeps, bytes, offset, marked ? offset + 3 : offset, offset + length);
         at = Outline.FIRST;
+        plainUntil = 0;
         openLists = 0;
         doubt = false;
         if (!atObject()) {
@@ -78,17 +81,19 @@ public final class JsonValues {
         return outline.marks[at] == '{';
     }
 
-    private boolean atArray() {
+    boolean atArray() {
         return outline.marks[at] == '[';
     }
 
     public void skip() {
-        int mark = outline.marks[at];
+        at = after(at, outline.marks[at]);
+    }
+
+    private int after(int value, int mark) {
         if (mark == '"') {
-            at += 2;
-        } else {
-            at = (mark | Sweeps.BRACE_BIT) == '{' ? steps.afterContainer(at) : steps.afterLiteral(at);
+            return value + 2;
         }
+        return (mark | Sweeps.BRACE_BIT) == '{' ? grammar.afterContainer(value) : grammar.afterLiteral(value);
     }
 
     /** Of the value ahead, for {@link #returnTo}. */
@@ -98,6 +103,7 @@ public final class JsonValues {
 
     public void returnTo(int position) {
         at = position;
+        plainUntil = 0;
     }
 
     /** The bytes of the document between an earlier position and this one. */
@@ -127,7 +133,6 @@ public final class JsonValues {
     public int firstField() {
         int mark = outline.marks[at];
         if (mark == '{') {
-            at++;
             return nextField();
         }
         // PHP writes an empty object as [].
@@ -142,7 +147,6 @@ public final class JsonValues {
     /** As {@link #firstField}, for a value such as an {@code ext} that may be anything: it raises no doubt. */
     public int firstFieldIfObject() {
         if (atObject()) {
-            at++;
             return nextField();
         }
         skip();
@@ -153,19 +157,27 @@ public final class JsonValues {
     public int nextField() {
         effort.spend(1);
         byte[] marks = outline.marks;
-        while (true) {
-            int stop = steps.nextStop(at);
-            at = stop + 1;
-            if (marks[stop] == ':') {
-                if (marks[at] != 'n') {
-                    return outline.places[stop];
-                }
-            } else if ((marks[stop] | Sweeps.BRACE_BIT) == '}') {
-                return Field.NONE;
-            } else {
-                at = steps.afterContainer(stop);
+        int[] places = outline.places;
+        int mark = at;
+        // A field is a brace or a comma, two quotes, a colon and a value.
+        while (marks[mark + 1] == '"') {
+            int from = places[mark + 1] + 1;
+            int to = places[mark + 2];
+            int field = FieldNames.find(outline.bytes, from, to - from);
+            if (field == Field.NONE && outline.escapesLetters) {
+                Text name = escapes.decode(outline.bytes, from, to, text);
+                field = FieldNames.find(name.bytes(), 0, name.length());
             }
+            mark += 4;
+            int first = marks[mark];
+            if (field != Field.NONE && first != 'n') {
+                at = mark;
+                return field;
+            }
+            mark = after(mark, first);
         }
+        at = marks[mark] == '{' ? mark + 2 : mark + 1;
+        return Field.NONE;
     }
 
     /** Starts a list, and moves to its first item if it has one. */
@@ -209,7 +221,7 @@ public final class JsonValues {
         at = start + 2;
         int from = places[start] + 1;
         int to = places[start + 1];
-        if (outline.hasBackslash(from, to)) {
+        if (to > plainUntil && (plainUntil = outline.nextBackslash(from)) < to) {
             escapes.decode(outline.bytes, from, to, text);
         } else {
             text.view(outline.bytes, from, to - from);

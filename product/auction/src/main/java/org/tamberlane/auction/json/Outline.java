@@ -40,8 +40,6 @@ final class Outline {
 
     int end;
 
-    long[] windowMasks = {};
-
     /** Whether any white space was left out. */
     boolean hasSpaces;
 
@@ -58,7 +56,7 @@ final class Outline {
         from = start;
         to = stop;
         int blocks = (stop - start) / BLOCK + 1;
-        if (masks.length <= BLOCK_MASKS * blocks) {
+        if (masks.length < BLOCK_MASKS * blocks) {
             masks = new long[2 * Integer.highestOneBit(BLOCK_MASKS * blocks)];
         }
         sweeps.maskBlocks(source, start, blocks, masks);
@@ -67,21 +65,20 @@ final class Outline {
         if (needed > marks.length || (marks.length > KEPT_MARKS && needed <= KEPT_MARKS)) {
             marks = new byte[Math.max(needed + needed / 8, LEAST_BYTES)];
             places = new int[marks.length];
-            windowMasks = new long[Sweeps.WINDOW_MASKS * (marks.length / Sweeps.STRIDE)];
             Arrays.fill(marks, 0, FIRST, (byte) ',');
         }
         sweeps.gather(source, start, blocks, masks, marks, places);
         Words.put(marks, end, 0);
     }
 
-    boolean hasBackslash(int start, int stop) {
-        for (int index = start - from, left = stop - start; ; index += BLOCK, left -= BLOCK) {
-            int at = BLOCK_MASKS * (index >>> 6) + BACKSLASHES;
-            int plain = Long.numberOfTrailingZeros(masks[at] >>> index | masks[at + BLOCK_MASKS] << 1 << ~index);
-            if (left <= BLOCK || plain < BLOCK) {
-                return plain < left;
-            }
+    /** The first backslash at or after this index of the bytes, or the largest int. */
+    int nextBackslash(int index) {
+        int block = (index - from) / BLOCK;
+        long ahead = masks[BLOCK_MASKS * block + BACKSLASHES] & -1L << (index - from);
+        for (int last = (to - from) / BLOCK; ahead == 0 && block < last; ) {
+            ahead = masks[BLOCK_MASKS * ++block + BACKSLASHES];
         }
+        return ahead == 0 ? Integer.MAX_VALUE : from + BLOCK * block + Long.numberOfTrailingZeros(ahead);
     }
 
     MalformedRequest malformedAt(int mark) {

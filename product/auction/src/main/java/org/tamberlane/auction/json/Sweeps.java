@@ -25,9 +25,6 @@ interface Sweeps {
 
     int STRIDE = BLOCK - OVERLAP;
 
-    /** The marks of a window that the one before did not have. */
-    long NEW = -1L << OVERLAP;
-
     // The masks of a window, after its quotes.
     int COLONS = 1;
     int COMMAS = 2;
@@ -40,10 +37,6 @@ interface Sweeps {
     int ZEROS = 7;
     int POINTS = 8;
     int MINUSES = 9;
-
-    /** Is left to {@link Steps}. */
-    int STOPS = 10;
-
     int WINDOW_MASKS = 12;
 
     void maskBlocks(byte[] bytes, int from, int blocks, long[] masks);
