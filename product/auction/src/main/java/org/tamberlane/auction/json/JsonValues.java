@@ -30,9 +30,6 @@ public final class JsonValues {
     /** The mark at which the next value starts, or the one that follows the last value. */
     private int at;
 
-    /** No backslash lies between the last text that was read and this index of the bytes. */
-    private int plainUntil;
-
     private long openLists;
     private boolean doubt;
 
@@ -61,7 +58,6 @@ public final class JsonValues {
         boolean marked = length >= 3 && Words.part(bytes, offset, 3) == BYTE_ORDER_MARK;
         outline.draw(sweeps, bytes, offset, marked ? offset + 3 : offset, offset + length);
         at = Outline.FIRST;
-        plainUntil = 0;
         openLists = 0;
         doubt = false;
         if (!atObject()) {
@@ -81,7 +77,7 @@ public final class JsonValues {
         return outline.marks[at] == '{';
     }
 
-    boolean atArray() {
+    private boolean atArray() {
         return outline.marks[at] == '[';
     }
 
@@ -103,7 +99,6 @@ public final class JsonValues {
 
     public void returnTo(int position) {
         at = position;
-        plainUntil = 0;
     }
 
     /** The bytes of the document between an earlier position and this one. */
@@ -221,7 +216,7 @@ public final class JsonValues {
         at = start + 2;
         int from = places[start] + 1;
         int to = places[start + 1];
-        if (to > plainUntil && (plainUntil = outline.nextBackslash(from)) < to) {
+        if (outline.hasBackslash(from, to)) {
             escapes.decode(outline.bytes, from, to, text);
         } else {
             text.view(outline.bytes, from, to - from);

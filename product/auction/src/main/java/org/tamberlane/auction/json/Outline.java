@@ -56,7 +56,7 @@ final class Outline {
         from = start;
         to = stop;
         int blocks = (stop - start) / BLOCK + 1;
-        if (masks.length < BLOCK_MASKS * blocks) {
+        if (masks.length <= BLOCK_MASKS * blocks) {
             masks = new long[2 * Integer.highestOneBit(BLOCK_MASKS * blocks)];
         }
         sweeps.maskBlocks(source, start, blocks, masks);
@@ -71,14 +71,14 @@ final class Outline {
         Words.put(marks, end, 0);
     }
 
-    /** The first backslash at or after this index of the bytes, or the largest int. */
-    int nextBackslash(int index) {
-        int block = (index - from) / BLOCK;
-        long ahead = masks[BLOCK_MASKS * block + BACKSLASHES] & -1L << (index - from);
-        for (int last = (to - from) / BLOCK; ahead == 0 && block < last; ) {
-            ahead = masks[BLOCK_MASKS * ++block + BACKSLASHES];
+    boolean hasBackslash(int start, int stop) {
+        for (int index = start - from, left = stop - start; ; index += BLOCK, left -= BLOCK) {
+            int at = BLOCK_MASKS * (index >>> 6) + BACKSLASHES;
+            int plain = Long.numberOfTrailingZeros(masks[at] >>> index | masks[at + BLOCK_MASKS] << 1 << ~index);
+            if (left <= BLOCK || plain < BLOCK) {
+                return plain < left;
+            }
         }
-        return ahead == 0 ? Integer.MAX_VALUE : from + BLOCK * block + Long.numberOfTrailingZeros(ahead);
     }
 
     MalformedRequest malformedAt(int mark) {

@@ -26,17 +26,27 @@ final class VectorSweeps implements Sweeps {
             .withLane('\r', (byte) '\r')
             .withLane('\t', (byte) '\t');
 
-    /** Whether to gather with an instruction that packs bytes, which only the widest vectors have. */
-    private final boolean packs;
+    /** For each mask of eight bits, eight bytes: the indexes of those that are set. */
+    private static final byte[] SET_BITS = new byte[256 * Byte.SIZE];
 
-    private VectorSweeps(boolean packs) {
-        this.packs = packs;
+    static {
+        for (int mask = 0; mask < 256; mask++) {
+            for (int rest = mask, at = Byte.SIZE * mask; rest != 0; rest &= rest - 1) {
+                SET_BITS[at++] = (byte) Integer.numberOfTrailingZeros(rest);
+            }
+        }
+    }
+
+    /** How many bytes it gathers at once. A whole block needs an instruction that not all wide vectors have. */
+    private final int step;
+
+    private VectorSweeps(int step) {
+        this.step = step;
     }
 
     static List<Sweeps> slowestFirst() {
-        return WIDTH == BLOCK
-                ? List.of(new VectorSweeps(false), new VectorSweeps(true))
-                : List.of(new VectorSweeps(false));
+        var narrow = new VectorSweeps(INTS.length() < Byte.SIZE ? 1 : Byte.SIZE);
+        return WIDTH == BLOCK ? List.of(narrow, new VectorSweeps(BLOCK)) : List.of(narrow);
     }
 
     @Override
@@ -84,14 +94,25 @@ final class VectorSweeps implements Sweeps {
 
     @Override
     public void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
-        if (packs) {
-            pack(bytes, from, blocks, masks, marks, places);
-        } else {
-            Sweeps.super.gather(bytes, from, blocks, masks, marks, places);
+        switch (step) {
+            case BLOCK -> gatherBlocks(bytes, from, blocks, masks, marks, places);
+            case Byte.SIZE -> gatherWords(bytes, from, blocks, masks, marks, places);
+            default -> Sweeps.super.gather(bytes, from, blocks, masks, marks, places);
         }
     }
 
-    private static void pack(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+    private static void gatherWords(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+        int count = OVERLAP;
+        for (int at = 0; at < BLOCK * blocks; at += Byte.SIZE) {
+            int kept = (int) (masks[BLOCK_MASKS * (at >>> 6) + KEPT] >>> at) & 0xff;
+            var indexes = ByteVector.fromArray(ByteVector.SPECIES_64, SET_BITS, Byte.SIZE * kept);
+            indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_64, bytes, from + at)).intoArray(marks, count);
+            IntVector.broadcast(IntVector.SPECIES_256, from + at).add(indexes.convertShape(VectorOperators.B2I, IntVector.SPECIES_256, 0)).intoArray(places, count);
+            count += Integer.bitCount(kept);
+        }
+    }
+
+    private static void gatherBlocks(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
         int spare = marks.length - BLOCK;
         int count = OVERLAP;
         for (int block = 0; block < blocks; block++) {
