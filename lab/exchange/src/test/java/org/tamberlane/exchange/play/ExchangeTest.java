@@ -3,6 +3,9 @@ package org.tamberlane.exchange.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,8 +100,12 @@ class ExchangeTest {
 
     @Test
     void aDeadBiddersRequestsAreRecordedAndItsNoticesGoElsewhere() throws Exception {
-        west.close();
-        play(HALF_WIN.with("other_region_share", 1).with("never_retried_share", 1), LOAD);
+        // A port that is bound and not listened on refuses connections, and no other socket can take it meanwhile.
+        try (var dead = new Socket()) {
+            dead.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            Target deadWest = west.target().at((InetSocketAddress) dead.getLocalSocketAddress());
+            play(deadWest, HALF_WIN.with("other_region_share", 1).with("never_retried_share", 1), LOAD);
+        }
 
         assertThat(answers)
                 .filteredOn(answer -> answer.bidder().region().equals("west"))
@@ -108,7 +115,11 @@ class ExchangeTest {
     }
 
     private void play(WorkloadSpec spec, Phase... phases) throws IOException, InterruptedException {
-        Exchange.start(new Plan(spec, List.of(east.target(), west.target()), record, List.of(phases)).connections(128))
+        play(west.target(), spec, phases);
+    }
+
+    private void play(Target second, WorkloadSpec spec, Phase... phases) throws IOException, InterruptedException {
+        Exchange.start(new Plan(spec, List.of(east.target(), second), record, List.of(phases)).connections(128))
                 .await();
         Recording.open(record).replay((_, event) -> {
             switch (event) {
