@@ -9,8 +9,10 @@ import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -25,7 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.json.Decimals;
 import org.tamberlane.auction.json.JacksonComparison;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.request.RequestReader;
 
 class RequestReadingTest {
     private final Market market = Market.withCreative(BANNER);
@@ -83,6 +87,36 @@ class RequestReadingTest {
         assertThatThrownBy(() -> market.auctioneer.bid(market.index, market.exchange, 0))
                 .isInstanceOf(IllegalStateException.class);
         assertThat(market.asked).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"banner", "media", "native"})
+    void readingMakesNoGarbage(String name) throws IOException {
+        byte[] body;
+        try (InputStream in = getClass().getResourceAsStream("/requests/" + name + ".json")) {
+            body = new String(in.readAllBytes(), UTF_8)
+                    .replace("1.42e1", "14.2")
+                    .getBytes(UTF_8); // Exponents make some.
+        }
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var reader = new RequestReader();
+        long[] garbage = new long[20];
+        for (int i = 0; i < garbage.length; i++) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            reader.read(body, 0, body.length);
+            reader.request().context.applyPrivacy(PrivacyTerms.DEFAULT);
+            reader.request().context.page.blockableProperties();
+            reader.request().context.page.categories().canBeJudged();
+            garbage[i] = threads.getCurrentThreadAllocatedBytes() - before;
+        }
+        assertThat(garbage[0]).as("its buffers").isPositive();
+        assertThat(garbage).contains(0);
+    }
+
+    @Test
+    void aPagesCategoriesAreLimitedWhetherOrNotACampaignAsksForThem() {
+        String site = "'site':{'cat':[" + "1,".repeat(Limits.TARGETED_VALUES) + "1]}";
+        assertThat(market.answer(BANNER_IMP, site)).contains("more than 5000");
     }
 
     @Test

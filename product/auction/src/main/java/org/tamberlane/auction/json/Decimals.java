@@ -41,13 +41,14 @@ public final class Decimals {
     }
 
     private static long scaledDigitByDigit(Text text, int decimals, boolean roundUp) {
+        int first = !text.isEmpty() && text.at(0) == '-' ? 1 : 0;
         int point = text.find('.', 0);
-        if (point == 0 || point + decimals > MAX_DIGITS) {
+        if (point == first || point + decimals > MAX_DIGITS) {
             return scaledInAnyNotation(text, decimals, roundUp);
         }
         long value = 0;
         boolean inexact = false;
-        for (int i = 0; i < Math.max(text.length(), point + decimals + 1); i++) {
+        for (int i = first; i < Math.max(text.length(), point + decimals + 1); i++) {
             if (i == point) {
                 continue;
             }
@@ -60,10 +61,10 @@ public final class Decimals {
                 inexact |= digit != 0;
             }
         }
-        return inexact && roundUp ? value + 1 : value;
+        return first == 0 ? value + (inexact && roundUp ? 1 : 0) : -value - (inexact && !roundUp ? 1 : 0);
     }
 
-    /** Allocates, so it is kept for signs, exponents and spaces. */
+    /** Allocates, so it is kept for plus signs, exponents and spaces. */
     private static long scaledInAnyNotation(Text text, int decimals, boolean roundUp) {
         if (text.length() > MAX_TEXT_LENGTH) {
             return NOT_A_NUMBER;

@@ -78,17 +78,9 @@ final class Escapes {
         return (char) unit;
     }
 
-    /** As UTF-8, since the JDK's encoders can't write into an array without making garbage. */
     private int append(int codePoint, int length) {
-        if (codePoint < 0x80 || Character.getType(codePoint) == Character.SURROGATE) {
-            decoded[length] = codePoint < 0x80 ? (byte) codePoint : INVALID_UTF8;
-            return length + 1;
-        }
-        int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
-        decoded[length] = (byte) (0xff80 >> following | codePoint >> (6 * following));
-        for (int i = 1; i <= following; i++) {
-            decoded[length + i] = (byte) (0x80 | (codePoint >> (6 * (following - i)) & 0x3f));
-        }
-        return length + 1 + following;
+        boolean half = Character.getType(codePoint) == Character.SURROGATE;
+        Words.put(decoded, length, half ? INVALID_UTF8 : Utf8.encode(codePoint));
+        return length + (half ? 1 : Utf8.length(codePoint));
     }
 }

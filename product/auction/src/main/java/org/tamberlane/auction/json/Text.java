@@ -2,8 +2,6 @@ package org.tamberlane.auction.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 
 /** A reusable view of UTF-8 bytes, which stands in for a String where allocating one would cost too much. */
@@ -119,19 +117,16 @@ public final class Text {
     }
 
     public boolean isValidUtf8() {
-        long bits = 0;
-        for (int i = 0; i < length; i += Long.BYTES) {
-            bits |= word(i);
+        for (int at = 0; at < length; ) {
+            long word = word(at);
+            boolean ascii = (word & Words.HIGH_BITS) == 0;
+            int codePoint = ascii ? 0 : Utf8.decode(word);
+            if (codePoint < 0) {
+                return false;
+            }
+            at += ascii ? Long.BYTES : Utf8.length(codePoint);
         }
-        if ((bits & Words.HIGH_BITS) == 0) {
-            return true;
-        }
-        try {
-            UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
-            return true;
-        } catch (CharacterCodingException e) {
-            return false;
-        }
+        return true;
     }
 
     @Override

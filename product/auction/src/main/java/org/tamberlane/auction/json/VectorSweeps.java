@@ -106,8 +106,11 @@ final class VectorSweeps implements Sweeps {
         for (int at = 0; at < BLOCK * blocks; at += Byte.SIZE) {
             int kept = (int) (masks[BLOCK_MASKS * (at >>> 6) + KEPT] >>> at) & 0xff;
             var indexes = ByteVector.fromArray(ByteVector.SPECIES_64, SET_BITS, Byte.SIZE * kept);
-            indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_64, bytes, from + at)).intoArray(marks, count);
-            IntVector.broadcast(IntVector.SPECIES_256, from + at).add(indexes.convertShape(VectorOperators.B2I, IntVector.SPECIES_256, 0)).intoArray(places, count);
+            indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_64, bytes, from + at))
+                    .intoArray(marks, count);
+            IntVector.broadcast(IntVector.SPECIES_256, from + at)
+                    .add(indexes.convertShape(VectorOperators.B2I, IntVector.SPECIES_256, 0))
+                    .intoArray(places, count);
             count += Integer.bitCount(kept);
         }
     }

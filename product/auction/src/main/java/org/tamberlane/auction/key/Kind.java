@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
 import java.util.List;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.json.Utf8;
 import org.tamberlane.auction.json.Words;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
@@ -42,19 +43,21 @@ public enum Kind {
     /** No more than this is parsed of a page or of a lone name. */
     public static final int MAX_UNTIDY_BYTES = 2048;
 
-    /** Unknown to senders, who could otherwise make up a text that has another's key. So keys mean nothing to another process. */
-    private static final long SECRET = new SecureRandom().nextLong();
-
     private static final int NOT_PLAIN = -1;
 
     private static final long HTTPS = Text.of("https://").word(0);
     private static final long HTTP = Text.of("http://").word(0);
     private static final long WWW = Text.of("www.").word(0);
 
+    private static final long JPEG = MIME.key("image/jpeg");
+
     static {
         // Loads the tables for international names, which a request could not wait for.
         var _ = PropertyNames.blocked("https://bücher.example/%20");
     }
+
+    /** Unknown to senders, who could otherwise make up a text that has another's key. So keys mean nothing to another process. */
+    private final long secret = new SecureRandom().nextLong();
 
     public long key(String value) {
         return key(Text.of(value));
@@ -70,7 +73,7 @@ public enum Kind {
         }
         long key = hash(value, from, to);
         if (this == MIME && value.is("image/jpg")) { // the specifications' own spelling
-            return key("image/jpeg");
+            return JPEG;
         }
         return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
     }
@@ -227,37 +230,42 @@ public enum Kind {
     /** The key of part of a text, taken as it stands except for letter case. */
     long hash(Text value, int from, int to) {
         boolean foldCase = ordinal() < SEGMENT.ordinal();
-        long key = hash(value.bytes(), value.offset() + from, to - from, foldCase);
-        if (key != NO_KEY || from == to) {
-            return key;
+        byte[] bytes = value.bytes();
+        long hash = secret;
+        for (int at = value.offset() + from, end = value.offset() + to; at < end; at += Long.BYTES) {
+            long word = Words.part(bytes, at, Math.min(end - at, Long.BYTES));
+            if (foldCase && (word & HIGH_BITS) != 0) {
+                return hashByLetter(bytes, value.offset() + from, end);
+            }
+            hash = HashCommon.murmurHash3(hash ^ (foldCase ? Words.lowerCase(word) : word));
         }
-        Text part = new Text().view(value.bytes(), value.offset() + from, to - from);
-        // Letter by letter, since String.toLowerCase takes quadratic time on some text.
-        var folded = new StringBuilder();
-        String letters = part.toString();
-        for (int at = 0; at < letters.length(); at = letters.offsetByCodePoints(at, 1)) {
-            folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letters.codePointAt(at))));
-        }
-        Text lowerCase = Text.of(folded.toString());
-        return hash(lowerCase.bytes(), 0, lowerCase.length(), false);
+        return withLength(hash, to - from);
     }
 
-    /** Gives no key if asked to fold letters outside ASCII. */
-    private long hash(byte[] bytes, int offset, int length, boolean foldCase) {
-        if (length == 0) {
-            return NO_KEY;
-        }
-        long hash = HashCommon.murmurHash3(((long) length << 8 | ordinal()) ^ SECRET);
-        for (int done = 0; done < length; done += Long.BYTES) {
-            long word = Words.part(bytes, offset + done, Math.min(length - done, Long.BYTES));
-            if (foldCase) {
-                if ((word & HIGH_BITS) != 0) {
-                    return NO_KEY;
+    /** The hash of the text in lower case. A byte that is no UTF-8 stands for itself. */
+    private long hashByLetter(byte[] bytes, int from, int to) {
+        long hash = secret;
+        long word = 0;
+        int length = 0;
+        for (int at = from; at < to; ) {
+            int letter = Utf8.decode(Words.part(bytes, at, Math.min(to - at, Long.BYTES)));
+            long folded =
+                    letter < 0 ? bytes[at] & 0xff : Utf8.encode(Character.toLowerCase(Character.toUpperCase(letter)));
+            at += Utf8.length(letter);
+            do {
+                word |= (folded & 0xff) << (Byte.SIZE * length);
+                folded >>>= Byte.SIZE;
+                if (++length % Long.BYTES == 0) {
+                    hash = HashCommon.murmurHash3(hash ^ word);
+                    word = 0;
                 }
-                word = Words.lowerCase(word);
-            }
-            hash = HashCommon.murmurHash3(hash ^ word);
+            } while (folded != 0);
         }
-        return hash == NO_KEY ? 1 : hash;
+        return withLength(length % Long.BYTES == 0 ? hash : HashCommon.murmurHash3(hash ^ word), length);
+    }
+
+    private long withLength(long hash, int length) {
+        long key = hash ^ (length * (secret | 1));
+        return length == 0 ? NO_KEY : key == NO_KEY ? 1 : key;
     }
 }
