@@ -114,7 +114,7 @@ class BoundedMessagesTest {
         rig.run(6_000);
 
         assertThat(rig.wallet.isClosed()).isTrue();
-        assertThat(rig.usedNanoUsd).isEqualTo(Rig.BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(Rig.BID);
         assertThat(hops.stream()
                         .filter(hop -> !hop.withLedger())
                         .flatMap(hop -> hop.message() instanceof Renewal renewal ? renewal.reports().stream() : null)

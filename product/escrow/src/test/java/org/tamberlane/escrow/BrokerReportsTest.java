@@ -35,7 +35,7 @@ class BrokerReportsTest {
         bidEachSecond(60);
         rig.run(15_000);
 
-        assertThat(rig.usedNanoUsd).isEqualTo(60 * Rig.BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(60 * Rig.BID);
         assertThat(rig.unspentNanoUsd()).isBetween(Rig.BID, 20 * Rig.BID);
     }
 

@@ -35,7 +35,7 @@ class LargeTotalsTest {
         rig.list(2, false);
         rig.run(6_000);
 
-        assertThat(rig.usedNanoUsd).isNegative().isEqualTo(bids * LARGE_BID);
+        assertThat(rig.usedNanoUsd()).isNegative().isEqualTo(bids * LARGE_BID);
         assertThat(rig.unspentNanoUsd()).isZero();
     }
 

@@ -28,7 +28,7 @@ class LeasingTest {
         rig.run(500);
         assertThat(rig.bid()).isTrue();
         rig.run(6_000);
-        assertThat(rig.usedNanoUsd).isEqualTo(2 * BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(2 * BID);
     }
 
     @Test
@@ -63,7 +63,7 @@ class LeasingTest {
         rig.run(9_000);
 
         assertThat(rig.wallet.isClosed()).isTrue();
-        assertThat(rig.usedNanoUsd).isEqualTo(9_001 * BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(9_001 * BID);
     }
 
     @Test
@@ -102,7 +102,7 @@ class LeasingTest {
         rig.run(1_000);
         assertThat(rig.wallet.permit().lease()).isEqualTo(lease);
         assertThat(rig.unspentNanoUsd()).isZero();
-        assertThat(rig.usedNanoUsd).isZero();
+        assertThat(rig.usedNanoUsd()).isZero();
     }
 
     @Test
@@ -154,7 +154,7 @@ class LeasingTest {
         rig.lost = hop -> false;
         rig.wallet.close(rig.nowNanos);
         rig.run(20_000);
-        assertThat(rig.usedNanoUsd).isEqualTo(2 * BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(2 * BID);
     }
 
     @Test
@@ -172,7 +172,6 @@ class LeasingTest {
         assertThat(rig.wallet.permit().isWorthTrying(0)).isFalse();
 
         rig.grants = true;
-        rig.leases.values().forEach(lease -> lease.accounts().forEach(each -> rig.reported(lease, each, 0, 0)));
         rig.run(1_000);
         assertThat(rig.bid()).isTrue();
     }
@@ -275,7 +274,7 @@ class LeasingTest {
         assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
         assertThat(rig.bid()).isFalse();
         assertThat(rig.unspentNanoUsd()).isZero();
-        assertThat(rig.usedNanoUsd).isZero();
+        assertThat(rig.usedNanoUsd()).isZero();
     }
 
     @Test
@@ -288,7 +287,7 @@ class LeasingTest {
         permit.cancel(row, BID);
         rig.run(1_000);
         assertThat(rig.unspentNanoUsd()).isZero();
-        assertThat(rig.usedNanoUsd).isZero();
+        assertThat(rig.usedNanoUsd()).isZero();
     }
 
     @Test
@@ -308,15 +307,15 @@ class LeasingTest {
         rig.lost = hop -> false;
         rig.run(10_000);
         assertThat(Terms.brokerLease(rig.wallet.permit().lease())).isEqualTo(home);
-        assertThat(rig.usedNanoUsd).isEqualTo(BID);
+        assertThat(rig.usedNanoUsd()).isEqualTo(BID);
     }
 
     @Test
     void whatASilentBidderHeldIsReportedAsUsedAsSoonAsItsLeaseExpires() {
         rig.lost = hop -> !hop.withLedger();
         rig.run(Terms.LEASE_MILLIS + 300);
-        assertThat(rig.usedNanoUsd).isEqualTo(BID);
-        assertThat(rig.usedStampMillis).isEqualTo(rig.wallet.permit().stampMillis());
+        assertThat(rig.usedNanoUsd()).isEqualTo(BID);
+        assertThat(rig.usedStampMillis()).isEqualTo(rig.wallet.permit().stampMillis());
     }
 
     @Test
@@ -371,7 +370,7 @@ class LeasingTest {
             permit.cancel(row, BID);
         }
         assertThat(rig.brokers.get("a").isDrained()).isTrue();
-        assertThat(rig.usedNanoUsd).isZero();
+        assertThat(rig.usedNanoUsd()).isZero();
     }
 
     @Test
@@ -405,7 +404,7 @@ class LeasingTest {
         rig.brokers.values().forEach(broker -> broker.drain(rig.nowNanos));
         rig.run(2_000);
         assertThat(rig.wallet.isClosed()).isTrue();
-        assertThat(rig.usedNanoUsd).isEqualTo(committed.get());
+        assertThat(rig.usedNanoUsd()).isEqualTo(committed.get());
         assertThat(rig.unspentNanoUsd()).isZero();
     }
 }

@@ -1,5 +1,6 @@
 package org.tamberlane.escrow;
 
+import org.tamberlane.escrow.message.Grant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -8,9 +9,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.tamberlane.escrow.broker.Broker;
-import org.tamberlane.escrow.lease.Account;
-import org.tamberlane.escrow.lease.Grantor;
-import org.tamberlane.escrow.lease.Lease;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.LedgerTerms;
@@ -25,14 +23,14 @@ import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
-final class Rig implements Grantor<Account>, Wallet.Listener {
+final class Rig implements  Wallet.Listener {
     static final long BID = 1_000;
     static final long REVISION = 1;
 
     final Wallet wallet;
     final ReplicaEndpoint replica;
     final Map<String, Broker> brokers = new HashMap<>();
-    final Map<Long, Lease<Account>> leases = new HashMap<>();
+    final Map<Long, LedgerLease> leases = new HashMap<>();
 
     /** Say which messages to or from a broker are lost. */
     Predicate<Hop> lost = hop -> false;
@@ -42,8 +40,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
 
     boolean grants = true;
     long term = 1;
-    long usedNanoUsd;
-    long usedStampMillis;
+    
 
     record Hop(String broker, boolean withLedger, Message message) {}
 
@@ -125,9 +122,7 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
             brokers.values().forEach(broker -> broker.tick(nowNanos));
             wallet.tick(nowNanos);
             replica.tick(nowNanos);
-            leases.values().stream()
-                    .filter(lease -> lease.isOverdue(ledgerMillis))
-                    .forEach(lease -> lease.expire(this));
+            leases.values().forEach(lease -> lease.expireIfOverdue(ledgerMillis));
         }
     }
 
@@ -145,26 +140,15 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     }
 
     long unspentNanoUsd() {
-        return leases.values().stream()
-                .flatMap(lease -> lease.accounts().stream())
-                .mapToLong(Account::unspentNanoUsd)
-                .sum();
+        return leases.values().stream().mapToLong(LedgerLease::unspentNanoUsd).sum();
     }
 
-    @Override
-    public Account open(Lease<Account> lease, int campaign, int generation) {
-        return generation == listings.get(campaign).generation() ? new Account(campaign, generation) : null;
+    long usedNanoUsd() {
+        return leases.values().stream().mapToLong(LedgerLease::usedNanoUsd).sum();
     }
 
-    @Override
-    public void reported(Lease<Account> lease, Account account, long newlyUsedNanoUsd, long newlyReturnedNanoUsd) {
-        usedNanoUsd += newlyUsedNanoUsd;
-        usedStampMillis = Math.max(usedStampMillis, newlyUsedNanoUsd > 0 ? account.usedStampMillis : 0);
-        if (grants
-                && account.unmetNanoUsd() > 0
-                && account.generation == listings.get(0).generation()) {
-            lease.grant(account, account.unmetNanoUsd());
-        }
+    long usedStampMillis() {
+        return leases.values().stream().mapToLong(LedgerLease::usedStampMillis).max().orElse(0);
     }
 
     @Override
@@ -176,25 +160,17 @@ final class Rig implements Grantor<Account>, Wallet.Listener {
     private void answer(String broker, Message message) {
         if (message instanceof Message.Open open) {
             long id = leases.size() + 1L;
-            leases.put(id, new Lease<>(id, open.nonce(), ledgerMillis));
+            leases.put(id, new LedgerLease(ledgerMillis));
             toBroker(broker, new Message.Opened(0, open.nonce(), id));
         } else if (message instanceof Message.Renewal renewal) {
-            Lease<Account> lease = leases.get(renewal.lease());
-            toBroker(
-                    broker,
-                    lease.renew(renewal, ledgerMillis, this) == Lease.Outcome.ENDED
-                            ? new Message.Ended(0, lease.id())
-                            : lease.reply(
-                                    renewal,
-                                    new PermitTerms(
-                                            Long.MAX_VALUE,
-                                            ledgerMillis + Terms.BROKER_PERMIT_MILLIS,
-                                            ledgerMillis + Terms.PERMIT_MILLIS,
-                                            List.of()),
-                                    false,
-                                    Stops.NONE,
-                                    listings,
-                                    LedgerTerms.UNKNOWN));
+            LedgerLease lease = leases.get(renewal.lease());
+            List<Grant> granted = lease.renew(renewal, ledgerMillis, report -> grants && report.generation() == listings.get(report.campaign()).generation());
+            List<Listing> page = listings.page(renewal.listingsSeen(), Message.Reply.MOST_LISTINGS, _ -> 1);
+            var permit = new PermitTerms(Long.MAX_VALUE, ledgerMillis + Terms.BROKER_PERMIT_MILLIS, ledgerMillis + Terms.PERMIT_MILLIS, List.of());
+            boolean more = !page.isEmpty() && page.getLast().sequence() < listings.lastSequence();
+            toBroker(broker, lease.hasEnded()
+                            ? new Message.Ended(0, renewal.lease())
+                            : new Message.Reply(0, renewal.lease(), renewal.sequence(), permit, false, Stops.NONE, granted, page, more, LedgerTerms.UNKNOWN));
         }
     }
 
