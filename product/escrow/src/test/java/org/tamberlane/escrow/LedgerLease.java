@@ -73,14 +73,22 @@ final class LedgerLease {
     }
 
     long unspentNanoUsd() {
-        return ended ? 0 : accounts.values().stream().mapToLong(Account::unspentNanoUsd).sum();
+        return ended
+                ? 0
+                : accounts.values().stream().mapToLong(Account::unspentNanoUsd).sum();
     }
 
     long usedNanoUsd() {
-        return forfeitedNanoUsd + accounts.values().stream().mapToLong(account -> account.report.usedNanoUsd()).sum();
+        return forfeitedNanoUsd
+                + accounts.values().stream()
+                        .mapToLong(account -> account.report.usedNanoUsd())
+                        .sum();
     }
 
     long usedStampMillis() {
-        return accounts.values().stream().mapToLong(account -> account.report.usedStampMillis()).max().orElse(0);
+        return accounts.values().stream()
+                .mapToLong(account -> account.report.usedStampMillis())
+                .max()
+                .orElse(0);
     }
 }

@@ -1,6 +1,5 @@
 package org.tamberlane.escrow;
 
-import org.tamberlane.escrow.message.Grant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
@@ -23,7 +23,7 @@ import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
-final class Rig implements  Wallet.Listener {
+final class Rig implements Wallet.Listener {
     static final long BID = 1_000;
     static final long REVISION = 1;
 
@@ -40,7 +40,6 @@ final class Rig implements  Wallet.Listener {
 
     boolean grants = true;
     long term = 1;
-    
 
     record Hop(String broker, boolean withLedger, Message message) {}
 
@@ -148,7 +147,10 @@ final class Rig implements  Wallet.Listener {
     }
 
     long usedStampMillis() {
-        return leases.values().stream().mapToLong(LedgerLease::usedStampMillis).max().orElse(0);
+        return leases.values().stream()
+                .mapToLong(LedgerLease::usedStampMillis)
+                .max()
+                .orElse(0);
     }
 
     @Override
@@ -164,13 +166,34 @@ final class Rig implements  Wallet.Listener {
             toBroker(broker, new Message.Opened(0, open.nonce(), id));
         } else if (message instanceof Message.Renewal renewal) {
             LedgerLease lease = leases.get(renewal.lease());
-            List<Grant> granted = lease.renew(renewal, ledgerMillis, report -> grants && report.generation() == listings.get(report.campaign()).generation());
+            List<Grant> granted = lease.renew(
+                    renewal,
+                    ledgerMillis,
+                    report -> grants
+                            && report.generation()
+                                    == listings.get(report.campaign()).generation());
             List<Listing> page = listings.page(renewal.listingsSeen(), Message.Reply.MOST_LISTINGS, _ -> 1);
-            var permit = new PermitTerms(Long.MAX_VALUE, ledgerMillis + Terms.BROKER_PERMIT_MILLIS, ledgerMillis + Terms.PERMIT_MILLIS, List.of());
+            var permit = new PermitTerms(
+                    Long.MAX_VALUE,
+                    ledgerMillis + Terms.BROKER_PERMIT_MILLIS,
+                    ledgerMillis + Terms.PERMIT_MILLIS,
+                    List.of());
             boolean more = !page.isEmpty() && page.getLast().sequence() < listings.lastSequence();
-            toBroker(broker, lease.hasEnded()
+            toBroker(
+                    broker,
+                    lease.hasEnded()
                             ? new Message.Ended(0, renewal.lease())
-                            : new Message.Reply(0, renewal.lease(), renewal.sequence(), permit, false, Stops.NONE, granted, page, more, LedgerTerms.UNKNOWN));
+                            : new Message.Reply(
+                                    0,
+                                    renewal.lease(),
+                                    renewal.sequence(),
+                                    permit,
+                                    false,
+                                    Stops.NONE,
+                                    granted,
+                                    page,
+                                    more,
+                                    LedgerTerms.UNKNOWN));
         }
     }
 
