@@ -41,6 +41,7 @@ class QuorumTest {
     private BiPredicate<String, String> carries = (_, _) -> true;
     private FeedPosition applied = FeedPosition.START;
     private @Nullable String leader;
+    private int queries;
     private long nowNanos;
     /** When the broker last renewed through the log. */
     private long loggedNanos;
@@ -61,6 +62,19 @@ class QuorumTest {
         carries = within("a", "b", BROKER);
         run(1_500);
         assertThat(permitMillis()).isNotPositive();
+    }
+
+    @Test
+    void theBrokerAsksLessOftenOnlyWhileEveryVoteIsForAFullPermitUnderALeader() {
+        assertThat(queriesIn(1_500)).isEqualTo(10);
+
+        leader = "a";
+        run(500);
+        assertThat(queriesIn(1_500)).isEqualTo(6);
+
+        replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
+        run(500);
+        assertThat(queriesIn(1_500)).isEqualTo(10);
     }
 
     @Test
@@ -274,6 +288,12 @@ class QuorumTest {
         return (from, to) -> Set.of(nodes).containsAll(List.of(from, to));
     }
 
+    private int queriesIn(long millis) {
+        int before = queries;
+        run(millis);
+        return queries - before;
+    }
+
     private long permitMillis() {
         return (poll.untilNanos(loggedNanos) - nowNanos) / MILLI;
     }
@@ -307,6 +327,7 @@ class QuorumTest {
             }
             Message.PermitQuery query = poll.ask(applied, nowNanos);
             if (query != null) {
+                queries++;
                 replicas.keySet().forEach(name -> send(BROKER, name, query));
                 replicas.values().forEach(replica -> replica.tick(nowNanos));
             }

@@ -38,7 +38,7 @@ public final class Turns implements IoHandlerFactory {
     };
 
     private volatile long turnNanos;
-    private volatile long bulkNanos = System.nanoTime();
+    private volatile long hurriedUntilNanos = System.nanoTime();
 
     /** Zero, as at first, serves everything at once. */
     public void setLength(Duration turn) {
@@ -52,7 +52,7 @@ public final class Turns implements IoHandlerFactory {
     }
 
     public void onBulk() {
-        bulkNanos = System.nanoTime();
+        hurriedUntilNanos = System.nanoTime() + turnNanos;
     }
 
     @Override
@@ -65,7 +65,7 @@ public final class Turns implements IoHandlerFactory {
             @Override
             public int run(IoHandlerContext context) {
                 long nowNanos = System.nanoTime();
-                if (turnNanos == 0 || !context.canBlock() || nowNanos - bulkNanos < turnNanos) {
+                if (turnNanos == 0 || !context.canBlock() || nowNanos - hurriedUntilNanos < 0) {
                     return sockets.run(context);
                 }
                 sleeper = Thread.currentThread();

@@ -1,11 +1,10 @@
-package org.tamberlane.cluster;
+package org.tamberlane.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.command.Ports;
 
 class PortsTest {
     @Test
