@@ -1,5 +1,6 @@
 package org.tamberlane.ledger;
 
+import org.tamberlane.ledger.link.LeaderOutbox;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicaSettings;
-import org.tamberlane.escrow.quorum.Forwarding;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.history.HistoryFiles;
@@ -85,7 +85,7 @@ public final class Ledger implements Service {
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
             var leader =
-                    new ShardLeader(state, log, Forwarding.answering(inbound), metrics.commitSeconds(state.shard()));
+                    new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
             leader.start(onFailure);
             var endpoint = new ShardEndpoint(node, state.shard(), log, leader, peers, inbound, startNanos);
             endpoints.add(endpoint);

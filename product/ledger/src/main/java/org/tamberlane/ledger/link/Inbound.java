@@ -37,9 +37,13 @@ public final class Inbound implements LinkListener, Outbox {
 
     @Override
     public void send(String peer, Message message) {
+        send(peer, Wire.encode(message));
+    }
+
+    void send(String peer, byte[] frame) {
         Link link = linksByPeer.get(peer);
         if (link != null) {
-            link.send(Wire.encode(message));
+            link.send(frame);
         }
     }
 

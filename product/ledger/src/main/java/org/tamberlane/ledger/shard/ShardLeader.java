@@ -1,5 +1,7 @@
 package org.tamberlane.ledger.shard;
 
+import org.tamberlane.escrow.quorum.Forwarding;
+import org.tamberlane.ledger.link.LeaderOutbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,6 @@ import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.ledger.wins.WinFinder;
 
 /** Runs the books' {@link Leader} for as long as this replica leads the shard, on the one thread that appends to the log. */
@@ -42,7 +43,7 @@ public final class ShardLeader {
     private final ReplicatedLog<List<Result>> log;
     private final WinFinder winFinder;
     private final AdminEntries adminEntries;
-    private final Outbox brokers;
+    private final LeaderOutbox brokers;
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
     private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
@@ -59,7 +60,7 @@ public final class ShardLeader {
     private record Office(long term, Leader leader) {}
 
     public ShardLeader(
-            ShardBooks books, ReplicatedLog<List<Result>> log, Outbox brokers, DoubleConsumer commitSeconds) {
+            ShardBooks books, ReplicatedLog<List<Result>> log, LeaderOutbox brokers, DoubleConsumer commitSeconds) {
 
         this.books = books;
         this.log = log;
@@ -155,6 +156,7 @@ public final class ShardLeader {
                     } else {
                         held.leader().failed(System.nanoTime());
                     }
+                    brokers.flush();
                     return held;
                 });
             }
@@ -173,6 +175,7 @@ public final class ShardLeader {
         long nowNanos = System.nanoTime();
         List<Command> entry = leader.poll(nowNanos);
         nextTickNanos = leader.nextPollNanos(nowNanos);
+        brokers.flush();
         return entry;
     }
 
@@ -195,7 +198,7 @@ public final class ShardLeader {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
             long nowNanos = System.nanoTime();
             office = books.withBooks(
-                    now -> new Office(term, new Leader(now, winFinder, new DemandPacer(), brokers, nowNanos)));
+                    now -> new Office(term, new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             restoring = true;
             var _ = append(
