@@ -1,5 +1,7 @@
 # Which consensus library
 
+Ratis still elects, stores and commits. Its appender and its outgoing gRPC calls have been [replaced](ledger-wake-ups.md#raft-on-one-thread).
+
 ## The problem
 
 The ledger needs a log replicated over five nodes that are 70-150 ms apart, with an fsync before each acknowledgement,

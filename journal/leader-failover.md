@@ -1,5 +1,8 @@
 # Losing a leader without losing bids
 
+`LeaderWatch` still elects as described here, but permits now come [from a quorum](quorum-permits.md) and need no leader. What it still
+buys is measured in [fewer wake-ups](ledger-wake-ups.md#is-leaderwatch-still-needed).
+
 ## The problem
 
 A permit lasts 1.5 s from when it was asked for. With real links, a leader that fell silent paused its shard's bidding

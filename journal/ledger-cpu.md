@@ -1,5 +1,7 @@
 # What ledger nodes and brokers spend CPU on
 
+Raft's transport, the tickers and the compiler's settings have since changed; see [fewer wake-ups](ledger-wake-ups.md).
+
 ## The problem
 
 At 100,000 requests a second the ledger and the brokers took 27% of all CPU, and at 1.2 M/s 4.9 cores of a goal of 24.

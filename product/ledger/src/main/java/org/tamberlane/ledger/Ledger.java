@@ -1,6 +1,5 @@
 package org.tamberlane.ledger;
 
-import org.tamberlane.ledger.link.LeaderOutbox;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import org.tamberlane.ledger.leadership.LeaderHandOver;
 import org.tamberlane.ledger.leadership.LeaderWatch;
 import org.tamberlane.ledger.leadership.PreferredLeader;
 import org.tamberlane.ledger.link.Inbound;
+import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
@@ -84,8 +84,7 @@ public final class Ledger implements Service {
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
-            var leader =
-                    new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
+            var leader = new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
             leader.start(onFailure);
             var endpoint = new ShardEndpoint(node, state.shard(), log, leader, peers, inbound, startNanos);
             endpoints.add(endpoint);

@@ -1,7 +1,5 @@
 package org.tamberlane.ledger.shard;
 
-import org.tamberlane.escrow.quorum.Forwarding;
-import org.tamberlane.ledger.link.LeaderOutbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +23,8 @@ import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.quorum.Forwarding;
+import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.wins.WinFinder;
 
 /** Runs the books' {@link Leader} for as long as this replica leads the shard, on the one thread that appends to the log. */
@@ -197,8 +197,8 @@ public final class ShardLeader {
         if (!books.awaitsRestore()) {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
             long nowNanos = System.nanoTime();
-            office = books.withBooks(
-                    now -> new Office(term, new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos)));
+            office = books.withBooks(now -> new Office(
+                    term, new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             restoring = true;
             var _ = append(

@@ -41,7 +41,8 @@ class TurnsTest {
 
     private CountDownLatch setTimer() throws Exception {
         var fired = new CountDownLatch(1);
-        var _ = loop.submit(() -> loop.schedule(fired::countDown, 500, MILLISECONDS)).get();
+        var _ = loop.submit(() -> loop.schedule(fired::countDown, 500, MILLISECONDS))
+                .get();
         return fired;
     }
 }
