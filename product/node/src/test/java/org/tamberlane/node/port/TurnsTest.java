@@ -41,8 +41,10 @@ class TurnsTest {
 
     private CountDownLatch setTimer() throws Exception {
         var fired = new CountDownLatch(1);
-        var _ = loop.submit(() -> loop.schedule(fired::countDown, 500, MILLISECONDS))
-                .get();
+        Runnable set = () -> {
+            var _ = loop.schedule(fired::countDown, 500, MILLISECONDS);
+        };
+        var _ = loop.submit(set).get();
         return fired;
     }
 }
