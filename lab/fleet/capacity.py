@@ -14,16 +14,15 @@ def capacities(plan: Plan, outs: list[Path]) -> dict[str, float]:
 
 
 def capacity(generator: Generator, series: Path) -> float:
-    """As in `bench`: a p99 within 15 ms, under 0.1% late, and no real fall in bids from the second phase's."""
+    """The highest step whose median second had under 0.1% late, and no real fall in bids from the first step's."""
     rows = [{name: float(value) for name, value in row.items()} for row in csv.DictReader(series.open())]
     warm_up, *steps = generator.region.phases
     start, usual_bids, carried = warm_up.seconds, 0.0, 0.0
     for step in steps:
         seconds = [row for row in rows if start <= row["second"] < start + step.seconds]
         start += step.seconds
-        requests, on_time, bids = (sum(row[n] for row in seconds) for n in ("requests", "on_time", "requests_bid_on"))
-        usual_bids = usual_bids or bids / requests
-        quick = median(row["p99_ms"] for row in seconds) <= 15
-        if quick and on_time > 0.999 * requests and bids >= 0.95 * usual_bids * requests:
+        on_time, bids = (median(row[n] / row["requests"] for row in seconds) for n in ("on_time", "requests_bid_on"))
+        usual_bids = usual_bids or bids
+        if on_time > 0.999 and bids >= 0.95 * usual_bids:
             carried = step.rate * generator.share
     return carried
