@@ -13,7 +13,6 @@ import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.response.AdTexts;
-import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 
@@ -79,7 +78,7 @@ public final class Bid {
 
     /** The one that the campaign was indexed under. */
     public long revision() {
-        return CampaignRules.revision(page(), row());
+        return fit.revision;
     }
 
     public long[] page() {

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * All campaigns as of one moment, filed so that a request meets only those that could match it, dearest first. An {@link
- * IndexWriter} makes it. Immutable, and shared by all bidding threads once safely published.
+ * IndexWriter} makes it. All bidding threads share it once it is safely published, and only flights change in it.
  */
 public final class CampaignIndex {
     public static final CampaignIndex EMPTY = new IndexWriter().publish();

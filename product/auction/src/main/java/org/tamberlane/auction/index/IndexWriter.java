@@ -61,6 +61,16 @@ public final class IndexWriter {
         unsifted.set(slot);
     }
 
+    /**
+     * For a campaign that differs from the one in the slot only in its flight and price. Its row is changed where it lies, so earlier
+     * indexes have the new flight too.
+     */
+    public void revise(int slot, long revision, Offer outline) {
+        reprice(slot, outline.bidCpm().nanoUsd());
+        CampaignRules.revise(table.page(slot), table.row(slot), revision, outline);
+        unsifted.set(slot);
+    }
+
     public void remove(int slot) {
         table.clear(slot);
         changed.set(slot);
@@ -68,13 +78,13 @@ public final class IndexWriter {
 
     /** Does nothing for an empty slot. The row stays, so it costs the same however long the campaign's block lists are. */
     public void reprice(int slot, long cpmNanoUsd) {
-        if (table.has(slot)) {
+        if (table.has(slot) && table.cpmMicroUsd[slot] != microUsd(cpmNanoUsd)) {
             table.cpmMicroUsd[slot] = microUsd(cpmNanoUsd);
             changed.set(slot);
         }
     }
 
-    /** The index with all the edits so far. Earlier ones stay as they were. */
+    /** The index with all the edits so far. Earlier ones keep their campaigns and prices. */
     public CampaignIndex publish() {
         return publish(layers.size());
     }

@@ -13,7 +13,7 @@ import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.campaign.meaning.PropertyNames;
 
-/** A campaign's targeting and flight, as {@link Clauses}. */
+/** A campaign's targeting, as {@link Clauses}. */
 public final class Audience {
     /** Bit 0 stands for an unknown device type. */
     public static final int ANY_DEVICE = (1 << (Targeting.DeviceType.values().length + 1)) - 1;
@@ -30,7 +30,7 @@ public final class Audience {
     public static final int EXCHANGES = 8;
 
     private static final int DEVICES = 9;
-    public static final int SCHEDULE = 10;
+    public static final int HOURS = 10;
     static final int BLOCKED_COUNTRIES = 12;
     static final int BLOCKED_CATEGORIES = 13;
     static final int BLOCKED_SEGMENTS = 14;
@@ -54,7 +54,7 @@ public final class Audience {
         if (!targeting.deviceTypes().isEmpty()) {
             out.open(DEVICES, deviceBits(targeting.deviceTypes()));
         }
-        Schedule.write(SCHEDULE, offer, out);
+        Schedule.writeHours(HOURS, offer, out);
         out.keys(EXCHANGES, Kind.EXCHANGE, targeting.exchanges());
         out.keys(OPERATING_SYSTEMS, Kind.OPERATING_SYSTEM, targeting.operatingSystems());
         out.keys(CATEGORIES, Kind.CATEGORY, targeting.categories(), Entries::categories);
@@ -114,7 +114,7 @@ public final class Audience {
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange);
                 case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
-                case SCHEDULE -> Schedule.allows(words, clause, opportunity);
+                case HOURS -> Schedule.hasHours(words, clause, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
                 case NO_CATEGORY -> !context.page.categories().anyStated();

@@ -1,5 +1,7 @@
 package org.tamberlane.auction.rules;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.tamberlane.auction.request.Deal;
@@ -12,19 +14,23 @@ import org.tamberlane.campaign.Offer;
  * <em>row</em>, which is a range of a {@code long[]}:
  *
  * <pre>
- * revision | where the ads start and end | the {@link Audience}'s {@link Clauses} | an {@link Ad} for each creative | their texts
+ * revision | where the ads start and end | flight | the {@link Audience}'s {@link Clauses} | an {@link Ad} for each creative | their texts
  * </pre>
  */
 public final class CampaignRules {
-    private static final int HEADER_WORDS = 2;
+    private static final int FLIGHT = 2;
+    private static final int HEADER_WORDS = FLIGHT + Schedule.FLIGHT_WORDS;
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private CampaignRules() {}
 
     /** Starts a row at word 0, and writes all but its texts. */
     public static void write(Offer offer, long revision, Clauses out) {
         out.clear();
-        out.add(revision);
-        out.add(0);
+        for (int i = 0; i < HEADER_WORDS; i++) {
+            out.add(0);
+        }
+        revise(out.words(), 0, revision, offer);
         Audience.write(offer, out);
         int firstAd = out.size();
         for (Creative creative : offer.creatives()) {
@@ -33,8 +39,17 @@ public final class CampaignRules {
         out.words()[1] = Clauses.pack(firstAd, out.size());
     }
 
-    public static long revision(long[] words, int row) {
-        return words[row];
+    /**
+     * Gives a row another flight while threads read it. The revision comes last, and {@link #match} reads it first. So a bid that
+     * names the new revision has met the new flight, and the wallet refuses one that names the old once the edit is in force.
+     */
+    public static void revise(long[] words, int row, long revision, Offer outline) {
+        Schedule.setFlight(words, flight(row), outline);
+        WORDS.setRelease(words, row, revision);
+    }
+
+    public static int flight(int row) {
+        return row + FLIGHT;
     }
 
     public static int audience(int row) {
@@ -66,7 +81,9 @@ public final class CampaignRules {
     public static boolean match(
             long[] words, int row, Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
         int firstAd = firstAd(words, row);
-        if (!Audience.includes(words, audience(row), firstAd, opportunity)) {
+        fit.revision = (long) WORDS.getAcquire(words, row);
+        if (!Schedule.isInFlight(words, flight(row), opportunity.wallMillis, opportunity.latestShowingMillis)
+                || !Audience.includes(words, audience(row), firstAd, opportunity)) {
             return false;
         }
         int fitting = 0;

@@ -5,6 +5,7 @@ public final class Fit {
     public static final int NO_DEAL = -1;
 
     public int slot;
+    public long revision;
 
     /** Of its row in the index. */
     public int address;

@@ -14,6 +14,7 @@ public final class Opportunity {
     public long exchange;
     public long seat;
     public long wallMillis;
+    long latestShowingMillis;
 
     /** How many deals, formats and the like each creative may be compared with. */
     public int listed;
@@ -43,6 +44,7 @@ public final class Opportunity {
             imp = next;
             marketplace = ofNext;
         }
+        latestShowingMillis = next.latestShowingMillis(wallMillis);
         listed = ofNext.deals.size() + next.listedObjects();
     }
 

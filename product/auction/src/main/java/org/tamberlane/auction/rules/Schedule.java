@@ -4,32 +4,32 @@ import java.time.Instant;
 import java.util.List;
 import org.tamberlane.campaign.Offer;
 
-/** When a campaign may bid, as one of the {@link Clauses}: its zone, its start, its end and a bitmap of the week's hours. */
+/**
+ * When a campaign may bid. Its flight is two words of its row, the start and the end. Its hours, if it names any, are one of
+ * the {@link Clauses}, whose operand is its zone and whose body is a bitmap of the week's hours.
+ */
 public final class Schedule {
+    public static final int FLIGHT_WORDS = 2;
+
     /** With the header. */
-    public static final int WORDS = 6;
-
-    private static final int START = 1;
-    private static final int END = 2;
-    private static final int HOURS = 3;
-
-    /** Stands in for the zone of a campaign that names no hours. */
-    private static final int ALL_HOURS = -1;
+    public static final int HOURS_WORDS = 4;
 
     private Schedule() {}
 
-    /** Writes nothing for a campaign that may always bid. */
-    static void write(int code, Offer offer, Clauses out) {
+    static void setFlight(long[] words, int flight, Offer offer) {
         Instant start = offer.startTime();
         Instant end = offer.endTime();
+        words[flight] = start == null ? Long.MIN_VALUE : start.toEpochMilli();
+        words[flight + 1] = end == null ? Long.MAX_VALUE : end.toEpochMilli();
+    }
+
+    static void writeHours(int code, Offer offer, Clauses out) {
         List<Integer> hours = offer.targeting().hoursOfWeek();
-        if (start == null && end == null && hours.isEmpty()) {
+        if (hours.isEmpty()) {
             return;
         }
-        int clause = out.open(code, hours.isEmpty() ? ALL_HOURS : Zones.number(offer.zoneRules()));
-        out.add(start == null ? Long.MIN_VALUE : start.toEpochMilli());
-        out.add(end == null ? Long.MAX_VALUE : end.toEpochMilli());
-        for (int word = 0; word < WORDS - HOURS; word++) {
+        int clause = out.open(code, Zones.number(offer.zoneRules()));
+        for (int word = 0; word < HOURS_WORDS - 1; word++) {
             long bits = 0;
             for (int hour : hours) {
                 bits |= hour / Long.SIZE == word ? 1L << hour : 0;
@@ -39,29 +39,19 @@ public final class Schedule {
         out.close(clause);
     }
 
-    /** Whether it holds both now and at the latest time at which the ad may be shown. */
-    static boolean allows(long[] words, int clause, Opportunity opportunity) {
-        long nowMillis = opportunity.wallMillis;
-        long latestMillis = opportunity.imp.latestShowingMillis(nowMillis);
-        return nowMillis >= words[clause + START]
-                && latestMillis < words[clause + END]
-                && hasHour(words, clause, nowMillis, opportunity.zones)
-                && hasHour(words, clause, latestMillis, opportunity.zones);
+    /** Whether the flight has begun at one time and has not ended at another. */
+    public static boolean isInFlight(long[] words, int flight, long begunAtMillis, long notEndedAtMillis) {
+        return begunAtMillis >= words[flight] && notEndedAtMillis < words[flight + 1];
     }
 
-    /** Whether it holds for any of the minute that starts then. */
-    public static boolean meetsMinute(long[] words, int clause, long startMillis, Zones zones) {
-        return startMillis + 60_000 > words[clause + START]
-                && startMillis < words[clause + END]
-                && hasHour(words, clause, startMillis, zones);
+    /** Whether the hours hold both now and at the latest time at which the ad may be shown. */
+    static boolean hasHours(long[] words, int clause, Opportunity opportunity) {
+        return hasHour(words, clause, opportunity.wallMillis, opportunity.zones)
+                && hasHour(words, clause, opportunity.latestShowingMillis, opportunity.zones);
     }
 
-    private static boolean hasHour(long[] words, int clause, long epochMillis, Zones zones) {
-        int zone = Clauses.operand(words[clause]);
-        if (zone == ALL_HOURS) {
-            return true;
-        }
-        int hour = zones.hourOfWeek(zone, epochMillis);
-        return (words[clause + HOURS + hour / Long.SIZE] >>> hour & 1) != 0;
+    public static boolean hasHour(long[] words, int clause, long epochMillis, Zones zones) {
+        int hour = zones.hourOfWeek(Clauses.operand(words[clause]), epochMillis);
+        return (words[clause + 1 + hour / Long.SIZE] >>> hour & 1) != 0;
     }
 }

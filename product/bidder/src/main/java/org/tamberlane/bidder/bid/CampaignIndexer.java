@@ -50,6 +50,7 @@ public final class CampaignIndexer {
     private final Executor indexer;
     private final Executor afterQuiet;
     private final IndexWriter writer = new IndexWriter();
+    private final Digests digests = new Digests();
     private final AtomicLong finishedRuns = new AtomicLong();
     private final FundedSlots funded = new FundedSlots();
     private final Prices prices = new Prices();
@@ -216,13 +217,21 @@ public final class CampaignIndexer {
     private void index(int slot, Pending pending) {
         Definition definition = pending.definition();
         try {
-            Offer offer = CampaignCodec.decodeOffer(definition.offer());
-            var _ = offer.zoneRules(); // Throws if this node lacks the zone.
-            long cpmNanoUsd = prices.forDefinition(slot, offer.bidCpm().nanoUsd());
-            writer.put(slot, definition.sequence(), offer.withBidCpm(new Money(cpmNanoUsd)));
+            Offer outline = CampaignCodec.decodeOutline(definition.offer());
+            var _ = outline.zoneRules(); // Throws if this node lacks the zone.
+            var price = new Money(prices.forDefinition(slot, outline.bidCpm().nanoUsd()));
+            if (digests.update(slot, outline, definition.offer())) {
+                writer.put(
+                        slot,
+                        definition.sequence(),
+                        CampaignCodec.decodeOffer(definition.offer()).withBidCpm(price));
+            } else {
+                writer.revise(slot, definition.sequence(), outline.withBidCpm(price));
+            }
         } catch (RuntimeException e) {
             LOG.error("Cannot read campaign {} of shard {}", definition.campaign(), pending.shard(), e);
             writer.remove(slot);
+            digests.forget(slot);
         }
     }
 
