@@ -62,8 +62,8 @@ final class OverloadScript extends Script implements Observer {
     private final int overload;
     private final List<String> winners;
 
-    /** Otherwise the money for a bidder that changes brokers waits its turn in the log, and only permits are watched. */
-    private final boolean hasMoneyInTime;
+    /** If so, the money for a bidder that changes brokers waits its turn in the log, and only permits are watched. */
+    private final boolean starved;
 
     private final long longestNoticeDelayMillis;
     private final Map<BidderNode, Long> fundedMillis = new HashMap<>();
@@ -90,7 +90,7 @@ final class OverloadScript extends Script implements Observer {
         int count = starved && dice.chance(0.5) ? (int) (capacity / 20) : 1;
         winners =
                 IntStream.range(0, count).mapToObj(number -> "winner-" + number).toList();
-        hasMoneyInTime = !starved;
+        this.starved = starved;
         longestNoticeDelayMillis = dice.between(500, 4_000);
         world.observe(this);
     }
@@ -113,11 +113,14 @@ final class OverloadScript extends Script implements Observer {
         List<String> campaigns =
                 Stream.concat(winners.stream(), Stream.of(PAUSED, WATCHED)).toList();
         campaigns.forEach(id -> operator.put(campaign(id, "1", "1000000")));
-        awaitBids(campaigns, WARM_UP_MILLIS * 3);
-        scheduler.runFor(SETTLING_MILLIS);
+        if (starved) {
+            awaitBids(campaigns, WARM_UP_MILLIS * 3);
+            scheduler.runFor(SETTLING_MILLIS);
+        }
         shard.commitNoticesAt(capacity);
         Stream.concat(world.ledgers().stream(), world.brokers().stream())
                 .forEach(node -> node.readNoticesAt(READING_SPEED * capacity));
+        awaitBids(campaigns, WARM_UP_MILLIS * 3);
         scheduler.every(0, STEP_MILLIS, this::request);
         load = 0.3;
         scheduler.runFor(WARM_UP_MILLIS);
@@ -195,7 +198,7 @@ final class OverloadScript extends Script implements Observer {
             }
             if (regionIsCut && bidder.region() == CUT_REGION) {
                 fundedMillis.remove(bidder);
-            } else if (hasMoneyInTime ? bidder.canBid(WATCHED) : bidder.hasPermit(0)) {
+            } else if (starved ? bidder.hasPermit(0) : bidder.canBid(WATCHED)) {
                 fundedMillis.put(bidder, now);
             }
             long gapMillis = now - fundedMillis.getOrDefault(bidder, now);
