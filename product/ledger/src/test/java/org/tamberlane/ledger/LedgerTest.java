@@ -1,5 +1,8 @@
 package org.tamberlane.ledger;
 
+import java.util.ArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +78,30 @@ class LedgerTest {
 
         fleet.awaitReady(ALL);
         assertWins(21_000, ALL);
+    }
+
+    @Test
+    void editsThatShareTheLeadersEntriesEachGetTheirOwnAnswer() throws Exception {
+        List<Future<List<JsonNode>>> answers = new ArrayList<>();
+        try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < 60; i++) {
+                String node = ALL[i % ALL.length];
+                String path = "/v1/campaigns/c" + i;
+                String patch = "{\"daily_budget\": " + (i + 1) + "}";
+                answers.add(callers.submit(() -> {
+                    fleet.json(node, "PUT", path, CAMPAIGN);
+                    return fleet.json(node, "PATCH", path, patch);
+                }));
+            }
+            deliver(0, 2_000);
+        }
+
+        for (int i = 0; i < answers.size(); i++) {
+            JsonNode answer = answers.get(i).get().getFirst();
+            assertThat(answer.path("daily_budget").asDouble()).isEqualTo(i + 1.0);
+            assertThat(get("a", "/v1/campaigns/c" + i)).containsExactly(answer);
+        }
+        assertWins(2_000, ALL);
     }
 
     @Test
