@@ -103,6 +103,20 @@ The ahead-of-time cache was not tried, because it needs a training run of a whol
 G1's refinement threads woke 11-17 times a second in every node, and the books now change few pointers, so they are off. The size of the young generation, the
 tenuring threshold and the number of threads made no difference that one or two collections a run could show.
 
+## A stream of edits
+
+Under 500 single PATCHes a second the node that took them woke 4,500 times a second, and edits' own entries took the log from 10 entries a second to 27. Edits now
+join the leader's next entry, unless none has come for 110 ms. The admin port takes turns, no request sets a timer, and the endpoint's lock is no longer a monitor, which
+cost a third thread's wake-up for each virtual thread that waited. Together those took the ledger from 1.89 cores to 1.17 and 1.33, where it took 0.4 without the patches.
+The median PATCH went from 211 to 259 and 284 ms. One of 18,500 failed, at a load average of 120, and its cause was not recorded.
+
+That misses the target of 0.5. Each edit still wakes a virtual thread twice, among 68 carriers, and its hold is sent to each replica about five times.
+
+## Idle
+
+In their second minute, five ledger nodes and four brokers woke 1,000 times a second and took 0.29 cores. On `8187283` the same nodes would come to 2,400 and 0.91,
+going by a run with eight brokers.
+
 ## Is LeaderWatch still needed?
 
 `8187283` at 20,000 requests a second, with and without it, one run each:

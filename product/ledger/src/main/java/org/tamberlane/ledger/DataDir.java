@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.node.Node;
 
 /** The layout of a ledger node's data folder. */
 public record DataDir(Path root) {
@@ -30,7 +31,7 @@ public record DataDir(Path root) {
 
     /** Records what the folder's contents depend on, or checks that it has not changed. */
     public void claim(int shards) throws IOException {
-        Path file = Files.createDirectories(root).resolve("layout");
+        Path file = Node.createDataDir(root).resolve("layout");
         String layout = "format " + FORMAT + ", shards " + shards;
         if (!Files.exists(file) || Files.size(file) == 0) {
             Files.writeString(file, layout);

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -86,6 +87,12 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         Runtime.getRuntime().halt(CRASH_STATUS);
     }
 
+    /** A new folder is for this user alone, since it will hold campaigns and wins. */
+    public static Path createDataDir(Path dataDir) throws IOException {
+        return Files.createDirectories(
+                dataDir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
     /** Takes the HTTP port, and returns it. Any sooner, a caller would wait for the node to start when it could try another. */
     public int serve() {
         return http.listen(self.listenOn(self.httpPort()));
@@ -162,7 +169,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
 
     private static FileChannel lock(Path dataDir) {
         try {
-            Files.createDirectories(dataDir);
+            createDataDir(dataDir);
             FileChannel lock =
                     FileChannel.open(dataDir.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lock.tryLock() == null) {

@@ -8,7 +8,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,14 @@ class NodeTest {
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"tls.ca_file\"}",
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"tls.cert_file\"}");
         }
+    }
+
+    @Test
+    void keepsANewDataFolderFromOtherUsers() throws Exception {
+        open().close();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("data"))))
+                .isEqualTo("rwx------");
     }
 
     @Test

@@ -43,7 +43,9 @@ import org.tamberlane.node.port.Turns;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
 final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
-    private static final Duration IDLE = Duration.ofSeconds(30);
+
+    /** Longer than clients and proxies usually keep a connection, so that none is closed just as it is used. */
+    private static final Duration IDLE = Duration.ofSeconds(75);
 
     // These bound what a client can make the server hold.
     private static final int READ_BYTES = 16 << 10;
