@@ -94,7 +94,7 @@ public final class Rehearsal {
     private final PlayLedger ledger = new PlayLedger();
     private int sent;
 
-    Rehearsal(BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
+    Rehearsal(Template request, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
         this.enough = enough;
         this.kernelGuard = kernelGuard;
         serverTls = https == null ? null : new TlsServer(https.chain(), https.key());
@@ -110,7 +110,6 @@ public final class Rehearsal {
                 .limit(CAMPAIGNS)
                 .toList();
         money = new PlayMoney(offers, campaigns.listenerFor(0));
-        Template request = Template.load("request.txt");
         while (script.size() < DIFFERENT_REQUESTS) {
             script.add(
                     post(request.draw(random) + " ".repeat(random.nextInt(REQUESTS_PER_LARGE) == 0 ? LARGE_BYTES : 0)));
@@ -120,7 +119,7 @@ public final class Rehearsal {
     /** Sends about this many requests, and stops early when {@code enough} says so. */
     public static Result run(int requests, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
             throws IOException {
-        return new Rehearsal(enough, kernelGuard, https).play(requests);
+        return new Rehearsal(Template.load("request.txt"), enough, kernelGuard, https).play(requests);
     }
 
     /** Waits for the first permit. */
