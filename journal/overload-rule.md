@@ -1,11 +1,11 @@
 # One rule for overload
 
-**Today** requests that can still get a bid come first, and everything else gets a ration of each turn (`Rations`). A connection whose request is too old is set aside unread, and
-one such is served for every 12 fresh requests.
+**Today** requests are served in order, and a queued one gets a 204 unread once it has used nine tenths of the time that its exchange usually allows for a bid (`Exchange.sheds`).
+That keeps answers on time for as long as a thread can read and refuse them all. It does not keep 90% of the bids at 1.8 times capacity, and no rule that answers in time can.
 
 ## The problem
 
-`8187283` answered every request in order, and gave a 204 unread to those that were too old. At 1.8 times its capacity it kept 33–89% of its bids, and at three times 2%.
+`8187283` had two limits on a request's age, a detector that chose between them after half a second, and a ranking of exchanges. At 1.8 times its capacity it kept 33–89% of its bids, and we wanted 90%.
 
 ## The bound
 
@@ -23,9 +23,12 @@ The 33–89% came only from a measured capacity well below the thread's limit. S
 
 | Option | Outcome |
 |---|---|
-| Answer all in order, and shed by age | What `8187283` did. No-bids are on time until the collapse, and the excess destroys the work that could have been done |
 | Close the connections of the excess | Not built. A close and an accept cost more than a bid, and a handshake far more |
-| **Leave the excess in the kernel, and answer it with a tenth of the time** | Chosen. Bids go on, and the excess is answered late |
+| Set connections with old requests aside, unread, and serve one for every 12 fresh requests (`f25bf3bb`) | Built, and removed. It keeps about nine tenths of the thread for bids, but answers the excess late. In a step from 60% to 90% of capacity on 3,000 new connections, 10% of answers were late and p99 was 647 ms. That build also accepted on the request thread, and we did not separate the two causes. Its run at 1.8 times capacity was not reported |
+| **Answer all in order, and shed by one limit on age** | Chosen |
 
-Late no-bids make an exchange throttle its traffic, which is the right answer to a lasting excess. A passing queue needs no rule of its own: with few fresh requests the turns are short, and
-each serves 32 old ones. The two kinds of queue, the half-second detector and the ranking of exchanges by their share of bids are gone. The ranking had never been measured.
+We had reasoned that late no-bids make an exchange throttle its traffic, which is the right answer to a lasting excess. But a thread near its limit has no time to work off what it has set aside, so a passing
+excess became a long one. And a real exchange times out and dials again, which costs more than the answer would have.
+
+The limit needs no estimate of capacity. A turn serves in full until its requests reach that age, and refuses the rest, so the thread never idles and sheds only what it must. A limit of 20 ms for lasting
+queues bought shorter answers but no bids, and the ranking of exchanges had never been measured. Both are gone.

@@ -157,6 +157,9 @@ public final class NoticeUrls {
 
     /** What the impressions won cost at the price bid. */
     private static long costAtBidNanoUsd(long millionths, Token token) {
+        if (millionths == token.quantityMillionths) {
+            return token.reservedNanoUsd;
+        }
         return BigDecimal.valueOf(token.reservedNanoUsd)
                 .multiply(BigDecimal.valueOf(millionths))
                 .divide(BigDecimal.valueOf(token.quantityMillionths), 0, RoundingMode.CEILING)

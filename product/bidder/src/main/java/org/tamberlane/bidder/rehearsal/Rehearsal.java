@@ -94,7 +94,8 @@ public final class Rehearsal {
     private final PlayLedger ledger = new PlayLedger();
     private int sent;
 
-    Rehearsal(Template request, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https) throws IOException {
+    Rehearsal(Template request, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
+            throws IOException {
         this.enough = enough;
         this.kernelGuard = kernelGuard;
         serverTls = https == null ? null : new TlsServer(https.chain(), https.key());

@@ -1,21 +1,16 @@
 package org.tamberlane.escrow.notice;
 
-import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.notice.NoticeCommitter.Sender;
 
 /** Who waits for the outcome of each notice of a batch. */
 final class Senders {
-    private Sender[] senders = new Sender[16];
-    private int[] tickets = new int[16];
+    private final Sender[] senders = new Sender[Intake.MOST_IN_BATCH];
+    private final int[] tickets = new int[Intake.MOST_IN_BATCH];
     private int size;
 
     void add(Sender sender, int ticket) {
-        if (size == tickets.length) {
-            senders = Arrays.copyOf(senders, 4 * size);
-            tickets = Arrays.copyOf(tickets, 4 * size);
-        }
         senders[size] = sender;
         tickets[size++] = ticket;
     }

@@ -40,7 +40,8 @@ public final class Gunzip {
     private static final MethodHandle FREE = find("libdeflate_free_decompressor", FunctionDescriptor.ofVoid(ADDRESS));
     private static final MethodHandle DECOMPRESS = find(
             "libdeflate_gzip_decompress_ex",
-            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+            FunctionDescriptor.of(
+                    JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
     private final MemorySegment decompressor = allocate();
     /** How many bytes the last member had, and how many it made. */

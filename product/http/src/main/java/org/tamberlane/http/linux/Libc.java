@@ -28,10 +28,11 @@ public final class Libc {
     private static final int F_DUPFD_CLOEXEC = 1030;
 
     private static final Linker LINKER = Linker.nativeLinker();
-    /** Arguments travel in registers, so one shape serves every function, and the JVM builds only one stub for it. */
+    /** Arguments travel in registers, so one shape serves every function, and the JVM has few stubs to build. */
     private static final FunctionDescriptor SHAPE =
             FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
+    private static final MethodHandle PLAIN_CALL = LINKER.downcallHandle(SHAPE);
     private static final MethodHandle CALL = LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"));
     /** For calls that never block. The thread then need not tell the JVM that it leaves Java. */
     private static final MethodHandle QUICK_CALL =
@@ -113,6 +114,15 @@ public final class Libc {
         try {
             int result = (int) CALL.invokeExact(function, errno, a, b, c, d, e);
             return result >= 0 ? result : -errno.get(JAVA_INT, 0);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("cannot call the C library", cause);
+        }
+    }
+
+    /** For the calls of every turn. It returns -1 for any failure, since {@code errno} costs garbage until the compiler removes it. */
+    static int callWithoutCause(MemorySegment function, long a, long b, long c, long d) {
+        try {
+            return (int) PLAIN_CALL.invokeExact(function, a, b, c, d, 0L);
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call the C library", cause);
         }

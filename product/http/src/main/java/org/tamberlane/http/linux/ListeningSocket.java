@@ -76,7 +76,7 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
     }
 
     public boolean isQueueEmpty() {
-        return Libc.call(POLL, pollFd.address(), 1, 0, 0, 0) == 0;
+        return Libc.callWithoutCause(POLL, pollFd.address(), 1, 0, 0) == 0;
     }
 
     /** Attaches a filter that drops every packet for this socket, so that no more connections join its queue. */
