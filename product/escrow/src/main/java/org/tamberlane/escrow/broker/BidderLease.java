@@ -22,14 +22,22 @@ import org.tamberlane.escrow.table.Rows;
  */
 final class BidderLease {
     /** Under a millisecond's work. */
-    private static final int ROWS_FILLED_PER_RENEWAL = 20_000;
+    static final int ROWS_FILLED_PER_RENEWAL = 8_000;
+
+ /** So many waiting wants are met even when there is no time for bulk work. */
+ private static final int FEW_GRANTS = 100;
 
     private static final int ALL_ROWS = Integer.MAX_VALUE;
+ private static final long NOT_ASKED = Long.MAX_VALUE;
 
     final long id;
     final long key;
 
-    private final RegionLease pools;
+    /** Kept by the broker: whether a reply has brought it the last page of listings. */
+ boolean isListed;
+
+ private final RegionLease pools;
+ private final BulkWork bulk;
     private final Rows rows = new Rows(Totals.WIDTH);
     private final RowSet urgentWants = new RowSet();
     private final RowSet otherWants = new RowSet();
@@ -44,9 +52,12 @@ final class BidderLease {
     private int standingRows;
 
     /** The broker's own renewal whose reply brings the last of that money. */
-    private long filledByRenewal = Long.MAX_VALUE;
+    private long filledByRenewal = NOT_ASKED;
 
-    BidderLease(long id, long key, RegionLease pools, long nowNanos) {
+ private boolean hasWantsLeftOver;
+
+    BidderLease(long id, long key, RegionLease pools, BulkWork bulk, long nowNanos) {
+ this.bulk = bulk;
         this.id = id;
         this.key = key;
         this.pools = pools;
@@ -66,7 +77,14 @@ final class BidderLease {
     }
 
     boolean isFilling() {
-        return !pools.hasReplyTo(filledByRenewal) || grants.size() >= Reply.MOST_GRANTS;
+        return !pools.hasReplyTo(filledByRenewal) || standingRows != ALL_ROWS || hasWantsLeftOver;
+    }
+
+    /** Counts itself for each run of rows in which it has yet to want the standing money. */
+    void countAwaited(int[] byPiece) {
+        for (int piece = standingRows / ROWS_FILLED_PER_RENEWAL; filledByRenewal != NOT_ASKED && piece < byPiece.length; piece++) {
+            byPiece[piece]++;
+        }
     }
 
     /** Takes a renewal and grants what it can. Returns false if that has ended the lease. */
@@ -84,11 +102,16 @@ final class BidderLease {
             end(false, nowNanos);
             return false;
         }
-        if (renewal.wantsStanding() && standingRows != ALL_ROWS) {
+        if (renewal.wantsStanding() && filledByRenewal == NOT_ASKED) {
+            filledByRenewal = pools.fetchStanding();
+        }
+        boolean hasTime = bulk.hasRoom();
+        if (renewal.wantsStanding() && standingRows != ALL_ROWS && (hasTime || pools.accounts.size() <= FEW_GRANTS)) {
             wantMoreStanding();
         }
-        serve(urgentWants, true);
-        serve(otherWants, false);
+        serve(urgentWants, true, Reply.MOST_GRANTS);
+        hasWantsLeftOver = serve(otherWants, false, hasTime ? Reply.MOST_GRANTS : grants.size() + FEW_GRANTS);
+        bulk.count(grants.size());
         return true;
     }
 
@@ -156,20 +179,19 @@ final class BidderLease {
         for (int row = from; row < to; row++) {
             Pool pool = pools.accounts.at(row);
             restand(pool, pool.standingNanoUsd());
-            pools.changed(pool);
-        }
-        if (standingRows == ALL_ROWS) {
-            filledByRenewal = pools.renewalWithLastChange();
-        }
-    }
+ pools.changed(pool);
+ }
+ bulk.count(to - from);
+ }
 
-    private void serve(RowSet wants, boolean urgent) {
+    /** Grants until the reply would have so many grants, and says whether that left any that it could make. */
+    private boolean serve(RowSet wants, boolean urgent, int most) {
         RowSet lenders = pools.lenders(urgent);
-        for (int row = wants.nextAlsoIn(lenders, 0);
-                row != RowSet.NONE && grants.size() < Reply.MOST_GRANTS;
-                row = wants.nextAlsoIn(lenders, row + 1)) {
+        int row = wants.nextAlsoIn(lenders, 0);
+        for (; row != RowSet.NONE && grants.size() < most; row = wants.nextAlsoIn(lenders, row + 1)) {
             grant(pools.accounts.at(row), account(row), urgent);
         }
+        return row != RowSet.NONE;
     }
 
     private void grant(Pool pool, Totals account, boolean urgent) {

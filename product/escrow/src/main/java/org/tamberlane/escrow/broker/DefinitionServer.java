@@ -17,13 +17,8 @@ import org.tamberlane.escrow.wire.DefinitionPacking;
  * is packed once. A page that has aged does no harm, as whatever replaced its definitions is on a later one.
  */
 final class DefinitionServer {
-    /** About 10 ms of sending, once the ciphers have been compiled. */
-    private static final int MOST_BYTES_PER_TICK = 6 << 20;
-
-    /** Renewals wait for a turn to end, so one that takes longer than this halves what the next may send. */
-    private static final long LONG_TURN_NANOS = 60 * Terms.NANOS_PER_MILLI;
-
-    private static final int STEP_BYTES = 128 << 10;
+    /** Deflating a byte takes about as long as sending this many. */
+ private static final int PACKING_COST = 8;
 
     private static final long MOST_KEPT_BYTES = 64 << 20;
     private static final long KEEP_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
@@ -32,12 +27,13 @@ final class DefinitionServer {
     private final SequencedMap<String, FetchDefinitions> fetchesByBidder = new LinkedHashMap<>();
     private final SequencedMap<Long, PackedDefinitions> pagesByStart = new LinkedHashMap<>();
     private final Outbox toBidders;
+ private final BulkWork bulk;
     private long keptBytes;
     private long servedNanos;
-    private long tickedNanos;
-    private int bytesPerTick = STEP_BYTES;
+    
 
-    DefinitionServer(Outbox toBidders) {
+    DefinitionServer(Outbox toBidders, BulkWork bulk) {
+ this.bulk = bulk;
         this.toBidders = toBidders;
     }
 
@@ -49,16 +45,11 @@ final class DefinitionServer {
         fetchesByBidder.put(bidder, fetch);
     }
 
-    void tick(long nowNanos) {
-        if (nowNanos - tickedNanos > LONG_TURN_NANOS) {
-            bytesPerTick = Math.max(STEP_BYTES, bytesPerTick / 2);
-        } else if (!fetchesByBidder.isEmpty()) {
-            bytesPerTick = Math.min(MOST_BYTES_PER_TICK, bytesPerTick + STEP_BYTES);
-        }
-        tickedNanos = nowNanos;
-        for (long work = 0; work < bytesPerTick && !fetchesByBidder.isEmpty(); servedNanos = nowNanos) {
+    /** Call it at the end of a turn, so that pages get only what the leases have left of its ration. */
+ void tick(long nowNanos) {
+        for (; bulk.hasRoom() && !fetchesByBidder.isEmpty(); servedNanos = nowNanos) {
             Map.Entry<String, FetchDefinitions> next = fetchesByBidder.pollFirstEntry();
-            work += serve(next.getKey(), next.getValue());
+            bulk.count(serve(next.getKey(), next.getValue()) / BulkWork.BYTES_PER_ITEM);
         }
         while (keptBytes > MOST_KEPT_BYTES || (keptBytes > 0 && nowNanos - servedNanos > KEEP_NANOS)) {
             keptBytes -= pagesByStart.pollFirstEntry().getValue().bytes().length;
@@ -84,6 +75,6 @@ final class DefinitionServer {
         pagesByStart.put(fetch.after(), packed);
         keptBytes += packed.bytes().length;
         toBidders.send(bidder, packed);
-        return bytes;
+ return PACKING_COST * bytes;
     }
 }

@@ -302,9 +302,9 @@ public abstract class Holder<A extends HeldAccount> {
         return fleetBidders;
     }
 
-    /** The sequence of the renewal that will carry the last of the reports that wait now and so many more, at this rate. */
+    /** The sequence of the renewal that will carry the last of so many reports, or of those that wait, at this rate. */
     protected final long renewalAfter(int moreReports, int reportsPerRenewal) {
-        return sequence + 1 + (reports.unsent() + moreReports) / reportsPerRenewal;
+        return sequence + 1 + Math.max(reports.unsent(), moreReports) / reportsPerRenewal;
     }
 
     public final boolean hasReplyTo(long renewal) {

@@ -22,7 +22,8 @@ class DefinitionServerTest {
     private static final int CAMPAIGNS = 3_000;
 
     private final List<Message> sent = new ArrayList<>();
-    private final DefinitionServer server = new DefinitionServer((_, message) -> sent.add(message));
+    private final BulkWork bulk = new BulkWork(0);
+ private final DefinitionServer server = new DefinitionServer((_, message) -> sent.add(message), bulk);
     private long nowNanos;
 
     @BeforeEach
@@ -53,10 +54,10 @@ class DefinitionServerTest {
     @Test
     void whileItsTurnsAreLongItSendsOnePageInEach() {
         IntStream.range(0, 500).forEach(bidder -> server.ask("bidder-" + bidder, new FetchDefinitions(0, 0, false)));
-        IntStream.range(0, 40).forEach(_ -> tickAfter(20));
+        IntStream.range(0, 12).forEach(_ -> tickAfter(20));
         assertThat(tickAfter(20)).isGreaterThan(4);
-        IntStream.range(0, 3).forEach(_ -> tickAfter(100));
-        assertThat(tickAfter(100)).isOne();
+        IntStream.range(0, 3).forEach(_ -> tickAfter(300));
+ assertThat(tickAfter(300)).isOne();
     }
 
     @Test
@@ -81,6 +82,7 @@ class DefinitionServerTest {
         sent.clear();
         nowNanos += millis * Terms.NANOS_PER_MILLI;
         server.tick(nowNanos);
+ bulk.tick(nowNanos);
         return sent.size();
     }
 
