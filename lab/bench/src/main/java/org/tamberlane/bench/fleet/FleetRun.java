@@ -11,10 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.Spend;
@@ -24,8 +24,10 @@ import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.bench.rig.Rig;
 import org.tamberlane.bench.rig.Traffic;
 import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.exchange.workload.Campaign;
@@ -57,7 +59,11 @@ public final class FleetRun {
     private final Rig rig;
     private final Console console;
     private final WorkloadSpec workload;
-    private final int[] affordable;
+    private final Set<String> affordableIds;
+
+    /** Their numbers, as the first bidder hears them. */
+    private final Set<Integer> affordable = new ConcurrentSkipListSet<>();
+
     private final int size;
     private final int rate;
     private final PlayedBidder.Counts counts = new PlayedBidder.Counts();
@@ -70,12 +76,11 @@ public final class FleetRun {
         this.console = console;
         this.workload = workload;
         this.size = size;
-        List<Campaign> campaigns = new Workload(workload).campaigns();
-        this.affordable = IntStream.range(0, campaigns.size())
-                .filter(number -> campaigns.get(number).budgetNanoUsd()
-                                / campaigns.get(number).priceNanoUsd()
-                        >= FEW_BIDS * size)
-                .toArray();
+        this.affordableIds = new Workload(workload)
+                .campaigns().stream()
+                        .filter(campaign -> campaign.budgetNanoUsd() / campaign.priceNanoUsd() >= FEW_BIDS * size)
+                        .map(Campaign::id)
+                        .collect(Collectors.toSet());
         this.rate = rate;
     }
 
@@ -97,7 +102,7 @@ public final class FleetRun {
                 "All funded after",
                 "%.1f s for the %,d campaigns that can afford it, with %.2f leases a bidder; brokers took %.1f CPU-s, and the ledger %.1f",
                 (started.nanos - startNanos) / 1e9,
-                affordable.length,
+                affordable.size(),
                 (leasesOpened() - leasesBefore) / size,
                 cpuSeconds("broker", idle, started),
                 cpuSeconds("ledger", idle, started));
@@ -141,7 +146,8 @@ public final class FleetRun {
             Path data = Files.createDirectories(fleet.dataDir().resolve(name));
             var self = new BidderConfig(name, regions.get(number % regions.size()), "", 0, 0, 1, data);
             Links links = threads.get(number % threads.size());
-            var bidder = new PlayedBidder(self, fleet, links, workload, counts);
+            var bidder = new PlayedBidder(
+                    self, fleet, links, workload, counts, number == 0 ? this::noteIfAffordable : _ -> {});
             uplinks.add(bidder.uplink());
             var _ = links.thread()
                     .scheduleWithFixedDelay(() -> bidder.play(rateNow), 0, PLAY_MILLIS, TimeUnit.MILLISECONDS);
@@ -152,7 +158,7 @@ public final class FleetRun {
     private boolean isFunded(Uplink uplink) {
         Permit permit = uplink.wallets().getFirst().permit();
         return permit.isValid(System.nanoTime())
-                && IntStream.of(affordable).allMatch(campaign -> permit.fundingState(campaign) == FundingState.FUNDED);
+                && affordable.stream().allMatch(campaign -> permit.fundingState(campaign) == FundingState.FUNDED);
     }
 
     private double leasesOpened() throws IOException {
@@ -165,6 +171,13 @@ public final class FleetRun {
 
     private static double cpuSeconds(String role, Reading before, Reading after) {
         return (after.cpuMillisByRole.getOrDefault(role, 0L) - before.cpuMillisByRole.getOrDefault(role, 0L)) / 1e3;
+    }
+
+    private void noteIfAffordable(Definition definition) {
+        if (affordableIds.contains(
+                CampaignCodec.decodeOutline(definition.offer()).id())) {
+            affordable.add(definition.campaign());
+        }
     }
 
     private void loseABroker(Reading before) throws InterruptedException {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.HdrHistogram.Recorder;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.escrow.message.Bid;
@@ -44,6 +45,7 @@ final class PlayedBidder implements Wallet.Listener {
 
     private final WorkloadSpec workload;
     private final Counts counts;
+    private final Consumer<Definition> onDefined;
     private final SplittableRandom random;
     private final long[] revisions;
     private final long[] prices;
@@ -52,10 +54,17 @@ final class PlayedBidder implements Wallet.Listener {
     private double bidsDue;
     private long nextNumber;
 
-    PlayedBidder(BidderConfig self, FleetConfig fleet, Links links, WorkloadSpec workload, Counts counts)
+    PlayedBidder(
+            BidderConfig self,
+            FleetConfig fleet,
+            Links links,
+            WorkloadSpec workload,
+            Counts counts,
+            Consumer<Definition> onDefined)
             throws IOException {
         this.workload = workload;
         this.counts = counts;
+        this.onDefined = onDefined;
         random = new SplittableRandom(self.name().hashCode());
         revisions = new long[workload.campaigns()];
         prices = new long[workload.campaigns()];
@@ -87,6 +96,7 @@ final class PlayedBidder implements Wallet.Listener {
     @Override
     public void defined(List<Definition> definitions) {
         definitions.forEach(definition -> revisions[definition.campaign()] = definition.sequence());
+        definitions.forEach(onDefined);
     }
 
     @Override

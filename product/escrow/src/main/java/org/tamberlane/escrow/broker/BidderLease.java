@@ -24,20 +24,20 @@ final class BidderLease {
     /** Under a millisecond's work. */
     static final int ROWS_FILLED_PER_RENEWAL = 8_000;
 
- /** So many waiting wants are met even when there is no time for bulk work. */
- private static final int FEW_GRANTS = 100;
+    /** So many waiting wants are met even when there is no time for bulk work. */
+    private static final int FEW_GRANTS = 100;
 
     private static final int ALL_ROWS = Integer.MAX_VALUE;
- private static final long NOT_ASKED = Long.MAX_VALUE;
+    private static final long NOT_ASKED = Long.MAX_VALUE;
 
     final long id;
     final long key;
 
     /** Kept by the broker: whether a reply has brought it the last page of listings. */
- boolean isListed;
+    boolean isListed;
 
- private final RegionLease pools;
- private final BulkWork bulk;
+    private final RegionLease pools;
+    private final BulkWork bulk;
     private final Rows rows = new Rows(Totals.WIDTH);
     private final RowSet urgentWants = new RowSet();
     private final RowSet otherWants = new RowSet();
@@ -54,10 +54,10 @@ final class BidderLease {
     /** The broker's own renewal whose reply brings the last of that money. */
     private long filledByRenewal = NOT_ASKED;
 
- private boolean hasWantsLeftOver;
+    private boolean hasWantsLeftOver;
 
     BidderLease(long id, long key, RegionLease pools, BulkWork bulk, long nowNanos) {
- this.bulk = bulk;
+        this.bulk = bulk;
         this.id = id;
         this.key = key;
         this.pools = pools;
@@ -82,7 +82,9 @@ final class BidderLease {
 
     /** Counts itself for each run of rows in which it has yet to want the standing money. */
     void countAwaited(int[] byPiece) {
-        for (int piece = standingRows / ROWS_FILLED_PER_RENEWAL; filledByRenewal != NOT_ASKED && piece < byPiece.length; piece++) {
+        for (int piece = standingRows / ROWS_FILLED_PER_RENEWAL;
+                filledByRenewal != NOT_ASKED && piece < byPiece.length;
+                piece++) {
             byPiece[piece]++;
         }
     }
@@ -179,10 +181,10 @@ final class BidderLease {
         for (int row = from; row < to; row++) {
             Pool pool = pools.accounts.at(row);
             restand(pool, pool.standingNanoUsd());
- pools.changed(pool);
- }
- bulk.count(to - from);
- }
+            pools.changed(pool);
+        }
+        bulk.count(to - from);
+    }
 
     /** Grants until the reply would have so many grants, and says whether that left any that it could make. */
     private boolean serve(RowSet wants, boolean urgent, int most) {

@@ -18,7 +18,7 @@ import org.tamberlane.escrow.wire.DefinitionPacking;
  */
 final class DefinitionServer {
     /** Deflating a byte takes about as long as sending this many. */
- private static final int PACKING_COST = 8;
+    private static final int PACKING_COST = 8;
 
     private static final long MOST_KEPT_BYTES = 64 << 20;
     private static final long KEEP_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
@@ -27,13 +27,12 @@ final class DefinitionServer {
     private final SequencedMap<String, FetchDefinitions> fetchesByBidder = new LinkedHashMap<>();
     private final SequencedMap<Long, PackedDefinitions> pagesByStart = new LinkedHashMap<>();
     private final Outbox toBidders;
- private final BulkWork bulk;
+    private final BulkWork bulk;
     private long keptBytes;
     private long servedNanos;
-    
 
     DefinitionServer(Outbox toBidders, BulkWork bulk) {
- this.bulk = bulk;
+        this.bulk = bulk;
         this.toBidders = toBidders;
     }
 
@@ -46,7 +45,7 @@ final class DefinitionServer {
     }
 
     /** Call it at the end of a turn, so that pages get only what the leases have left of its ration. */
- void tick(long nowNanos) {
+    void tick(long nowNanos) {
         for (; bulk.hasRoom() && !fetchesByBidder.isEmpty(); servedNanos = nowNanos) {
             Map.Entry<String, FetchDefinitions> next = fetchesByBidder.pollFirstEntry();
             bulk.count(serve(next.getKey(), next.getValue()) / BulkWork.BYTES_PER_ITEM);
@@ -75,6 +74,6 @@ final class DefinitionServer {
         pagesByStart.put(fetch.after(), packed);
         keptBytes += packed.bytes().length;
         toBidders.send(bidder, packed);
- return PACKING_COST * bytes;
+        return PACKING_COST * bytes;
     }
 }

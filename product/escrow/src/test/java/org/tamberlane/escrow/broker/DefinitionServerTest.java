@@ -23,7 +23,7 @@ class DefinitionServerTest {
 
     private final List<Message> sent = new ArrayList<>();
     private final BulkWork bulk = new BulkWork(0);
- private final DefinitionServer server = new DefinitionServer((_, message) -> sent.add(message), bulk);
+    private final DefinitionServer server = new DefinitionServer((_, message) -> sent.add(message), bulk);
     private long nowNanos;
 
     @BeforeEach
@@ -57,7 +57,7 @@ class DefinitionServerTest {
         IntStream.range(0, 12).forEach(_ -> tickAfter(20));
         assertThat(tickAfter(20)).isGreaterThan(4);
         IntStream.range(0, 3).forEach(_ -> tickAfter(300));
- assertThat(tickAfter(300)).isOne();
+        assertThat(tickAfter(300)).isOne();
     }
 
     @Test
@@ -82,7 +82,7 @@ class DefinitionServerTest {
         sent.clear();
         nowNanos += millis * Terms.NANOS_PER_MILLI;
         server.tick(nowNanos);
- bulk.tick(nowNanos);
+        bulk.tick(nowNanos);
         return sent.size();
     }
 
