@@ -95,7 +95,7 @@ final class Accounts {
     void load(int[] accounts, int from, int to) {
         long read = 0;
         for (int i = from; i < to; i++) {
-            read += rows.get(accounts[i], 0) + rows.get(accounts[i], CELLS - 1);
+            read += rows.load(accounts[i]) + rows.get(accounts[i], CELLS - 1);
         }
         loaded = read;
     }
@@ -106,8 +106,7 @@ final class Accounts {
         long read = 0;
         for (int i = from; i < to; i++) {
             int account = accounts[i];
-            read += sums.rows.get(rows.getInt(account, CAMPAIGN_SUMS), 0)
-                    + sums.rows.get(rows.getInt(account, DAY_SUMS), 0);
+            read += sums.rows.load(rows.getInt(account, CAMPAIGN_SUMS)) + sums.rows.load(rows.getInt(account, DAY_SUMS));
         }
         for (int i = from; i < to; i++) {
             read += periods.period(accounts[i], oldest ? 0 : periods.count(accounts[i]) - 1);

@@ -38,7 +38,7 @@ final class Arena {
         }
         while (end + longs > chunks[lastChunk].length) {
             lastChunk++;
-            chunks[lastChunk] = new long[(1 << Math.min(FIRST_CHUNK_BITS + lastChunk, CHUNK_BITS)) - HEADER_LONGS];
+            chunks[lastChunk] = new long[(1 << Math.min(FIRST_CHUNK_BITS + 3 * lastChunk, CHUNK_BITS)) - HEADER_LONGS];
             end = FIRST_OFFSET;
         }
         end += longs;
@@ -61,15 +61,20 @@ final class Arena {
         chunks[block >>> CHUNK_BITS][(block & OFFSET_MASK) + cell] += value;
     }
 
+    /** Reads a block's first eight cells into the cache. They lie on two lines unless their array is a large one. */
+    long load(int block) {
+        long[] chunk = chunks[block >>> CHUNK_BITS];
+        return chunk[block & OFFSET_MASK] + chunk[(block & OFFSET_MASK) + 7];
+    }
+
     /** @param half counts halves of cells from the block's start */
     int getInt(int block, int half) {
         return (int) (get(block, half >> 1) >> (half << 5));
     }
 
     void setInt(int block, int half, int value) {
-        add(
-                block,
-                half >> 1,
-                (Integer.toUnsignedLong(value) - Integer.toUnsignedLong(getInt(block, half))) << (half << 5));
+long[] chunk = chunks[block >>> CHUNK_BITS];
+        int at = (block & OFFSET_MASK) + (half >> 1);
+        chunk[at] = (chunk[at] & ~(0xFFFF_FFFFL << (half << 5))) | Integer.toUnsignedLong(value) << (half << 5);
     }
 }

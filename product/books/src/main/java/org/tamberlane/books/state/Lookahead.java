@@ -1,5 +1,9 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.books.command.Command;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
 import org.tamberlane.escrow.wire.NoticeCursor;
 import org.tamberlane.escrow.wire.PackedNotices;
 
@@ -8,7 +12,9 @@ import org.tamberlane.escrow.wire.PackedNotices;
  * but in these short loops the processor waits for many at once.
  */
 final class Lookahead {
-    private final NoticeCursor notice = new NoticeCursor();
+    private static final PackedNotices NONE = PackedNotices.of(List.of());
+
+private final NoticeCursor notice = new NoticeCursor();
     private final long[] brokerLeases = new long[Accounts.MOST_LOADED];
     private final int[] accounts = new int[Accounts.MOST_LOADED];
     private final long[] minutes = new long[Accounts.MOST_LOADED];
@@ -18,7 +24,8 @@ final class Lookahead {
     private final CampaignTable campaigns;
     private final Leases leases;
     private final Outcomes outcomes;
-    private int ahead;
+    private Iterator<Command> commands = Collections.emptyIterator();
+private int ahead;
 
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
@@ -30,14 +37,16 @@ final class Lookahead {
         this.outcomes = outcomes;
     }
 
-    void start(PackedNotices notices) {
-        notice.over(notices);
+    /** Takes an entry. It reads across batches, since each loop waits once for memory however short it is. */
+    void start(List<Command> entry) {
+        commands = entry.iterator();
+        notice.over(NONE);
         ahead = 0;
     }
 
     /** Call it before each notice is applied. */
     void advance() {
-        if (ahead == 0) {
+        if (ahead <= 0) {
             load();
         }
         ahead--;
@@ -46,7 +55,7 @@ final class Lookahead {
     private void load() {
         int count = 0;
         int wins = 0;
-        for (; count < accounts.length && notice.next(); count++) {
+        for (; count < accounts.length && next(); count++) {
             brokerLeases[count] = notice.brokerLease();
             accounts[count] = notice.campaign();
             minutes[count] = notice.stampMillis() / BidSet.MINUTE_MILLIS;
@@ -64,6 +73,18 @@ final class Lookahead {
                 + outcomes.lost.load(minutes, hashes, numbers, count)
                 + loadBooks(wins);
         ahead = count;
+    }
+
+    private boolean next() {
+        while (!notice.next()) {
+            if (!commands.hasNext()) {
+                return false;
+            }
+            if (commands.next() instanceof Command.Settle settle) {
+                notice.over(settle.notices().notices());
+            }
+        }
+        return true;
     }
 
     /** A win also needs its campaign's id, and its day's figures by exchange. */

@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.books.command.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -164,8 +165,14 @@ public final class ShardState {
         };
     }
 
-    /** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
-    public void raiseFormat(int format) {
+    /** Call it before an entry's commands are applied. */
+public void begin(LogEntry entry) {
+raiseFormat(entry.format());
+lookahead.start(entry.commands());
+}
+
+/** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
+    private void raiseFormat(int format) {
         if (format > timeline.format()) {
             boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
             if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
@@ -325,7 +332,7 @@ public final class ShardState {
 
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
         long rowsBefore = winCount();
-        lookahead.start(batch.notices());
+        
         for (cursor.over(batch.notices()); cursor.next(); ) {
             lookahead.advance();
             Finding finding = null;
