@@ -77,7 +77,7 @@ public final class Books {
 
     /** Returns a result for each command, and hands each new win to {@code winLog}. */
     public List<Result> apply(LogEntry entry, WinSink winLog) {
-        state.begin(entry);
+        state.raiseFormat(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
             results.add(apply(command, winLog));
@@ -100,7 +100,7 @@ public final class Books {
             }
             return List.of(new Result.Refused(String.valueOf(e.getMessage())));
         }
-        state.begin(entry);
+        state.raiseFormat(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
             try {

@@ -55,7 +55,7 @@ final class Accounts {
     static final int GRANT_UNSENT = 32;
 
     /** So many accounts fit in the cache when they are loaded together. */
-    static final int MOST_LOADED = 256;
+    static final int MOST_LOADED = 64;
 
     /** More than a working holder ever has and wants together, and less than half of a {@code long}. */
     private static final long MOST_UNSPENT_NANO_USD = 4_000_000_000_000_000_000L;
@@ -258,9 +258,8 @@ final class Accounts {
         rows.add(account, UNRESOLVED_IN_CLOSED_PERIODS, nanoUsd);
     }
 
-    /** Releases a bid's money, which must have been taken off a period, and charges its day in the same move. */
+    /** Releases a bid's money, which has just been taken off a period, and charges its day in the same move. */
     void resolve(int account, int epochDay, long reservedNanoUsd, long chargedNanoUsd) {
-        beforeChange(account);
         rows.add(account, RESOLVED, reservedNanoUsd);
         sums.rows.add(countedOn(account), Sums.RESOLVED, reservedNanoUsd);
         rebalance(account, epochDay != rows.getInt(account, EPOCH_DAY), chargedNanoUsd);

@@ -166,7 +166,7 @@ final class BidSet {
     }
 
     private static int hash(long lease, int thread, int block) {
-        return (int) HashCommon.mix(HashCommon.mix(lease) + ((long) block << Integer.SIZE) + thread);
+        return (int) HashCommon.mix(lease + ((long) thread << 44) + ((long) block << 54));
     }
 
     private static int blockOf(NoticeFields bid) {

@@ -1,21 +1,17 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.books.command.Command;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
+import org.tamberlane.escrow.wire.NoticeFields;
+import java.util.Arrays;
 import org.tamberlane.escrow.wire.NoticeCursor;
 import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
- * Reads what the next notices will change, and changes nothing. Java can't ask for a cache line without waiting for it,
- * but in these short loops the processor waits for many at once.
+ * Steps through a batch of notices. It decodes them a few dozen ahead, and reads what they will change. Java can't ask for
+ * a cache line without waiting for it, but in these short loops the processor waits for many at once.
  */
 final class Lookahead {
-    private static final PackedNotices NONE = PackedNotices.of(List.of());
-
-private final NoticeCursor notice = new NoticeCursor();
-    private final long[] brokerLeases = new long[Accounts.MOST_LOADED];
+    private final NoticeCursor cursor = new NoticeCursor();
+private final NoticeFields[] notices = new NoticeFields[Accounts.MOST_LOADED];
     private final int[] accounts = new int[Accounts.MOST_LOADED];
     private final long[] minutes = new long[Accounts.MOST_LOADED];
     private final int[] hashes = new int[Accounts.MOST_LOADED];
@@ -24,8 +20,8 @@ private final NoticeCursor notice = new NoticeCursor();
     private final CampaignTable campaigns;
     private final Leases leases;
     private final Outcomes outcomes;
-    private Iterator<Command> commands = Collections.emptyIterator();
-private int ahead;
+    private int count;
+private int taken;
 
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
@@ -35,56 +31,44 @@ private int ahead;
         this.campaigns = campaigns;
         this.leases = leases;
         this.outcomes = outcomes;
+Arrays.setAll(notices, _ -> new NoticeFields(cursor));
     }
 
-    /** Takes an entry. It reads across batches, since each loop waits once for memory however short it is. */
-    void start(List<Command> entry) {
-        commands = entry.iterator();
-        notice.over(NONE);
-        ahead = 0;
+    void start(PackedNotices batch) {
+        cursor.over(batch);
+        count = 0;
+        taken = 0;
     }
 
-    /** Call it before each notice is applied. */
-    void advance() {
-        if (ahead <= 0) {
+    /** The next notice, which the batch must have. It is valid until the one after. */
+    NoticeFields next() {
+        if (taken == count) {
             load();
         }
-        ahead--;
+        return notices[taken++];
     }
 
     private void load() {
-        int count = 0;
         int wins = 0;
-        for (; count < accounts.length && next(); count++) {
-            brokerLeases[count] = notice.brokerLease();
-            accounts[count] = notice.campaign();
-            minutes[count] = notice.stampMillis() / BidSet.MINUTE_MILLIS;
-            hashes[count] = BidSet.hash(notice);
-            numbers[count] = (int) notice.number();
-            winners[wins] = notice.campaign();
-            wins += notice.isLoss() ? 0 : 1;
+        for (count = 0, taken = 0; count < notices.length && cursor.next(); count++) {
+            notices[count].copy(cursor);
+            minutes[count] = cursor.stampMillis() / BidSet.MINUTE_MILLIS;
+            hashes[count] = BidSet.hash(cursor);
+            numbers[count] = (int) cursor.number();
+            winners[wins] = cursor.campaign();
+            wins += cursor.isLoss() ? 0 : 1;
         }
+        BrokerLease lease = null;
         for (int i = 0; i < count; i++) {
-            BrokerLease lease = leases.get(brokerLeases[i]);
-            accounts[i] = lease == null ? Arena.NONE : lease.newest(accounts[i]);
+            // A broker's batch has few of another's bids.
+            lease = lease != null && lease.id() == notices[i].brokerLease() ? lease : leases.get(notices[i].brokerLease());
+            accounts[i] = lease == null ? Arena.NONE : lease.newest(notices[i].campaign());
         }
         campaigns.accounts.loadWhole(accounts, 0, count, false);
         read = outcomes.won.load(minutes, hashes, numbers, count)
                 + outcomes.lost.load(minutes, hashes, numbers, count)
                 + loadBooks(wins);
-        ahead = count;
-    }
-
-    private boolean next() {
-        while (!notice.next()) {
-            if (!commands.hasNext()) {
-                return false;
-            }
-            if (commands.next() instanceof Command.Settle settle) {
-                notice.over(settle.notices().notices());
-            }
-        }
-        return true;
+        
     }
 
     /** A win also needs its campaign's id, and its day's figures by exchange. */

@@ -1,6 +1,5 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.books.command.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,7 +59,7 @@ public final class ShardState {
     final KeptMoney kept;
     final Outcomes outcomes;
     private final Lookahead lookahead;
-    private final NoticeCursor cursor = new NoticeCursor();
+    
 
     /** Holds a notice that the leader asks about. */
     private final NoticeFields asked = new NoticeFields();
@@ -165,14 +164,8 @@ public final class ShardState {
         };
     }
 
-    /** Call it before an entry's commands are applied. */
-public void begin(LogEntry entry) {
-raiseFormat(entry.format());
-lookahead.start(entry.commands());
-}
-
-/** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
-    private void raiseFormat(int format) {
+    /** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
+    public void raiseFormat(int format) {
         if (format > timeline.format()) {
             boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
             if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
@@ -332,17 +325,17 @@ lookahead.start(entry.commands());
 
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
         long rowsBefore = winCount();
-        
-        for (cursor.over(batch.notices()); cursor.next(); ) {
-            lookahead.advance();
+        lookahead.start(batch.notices());
+        for (int left = batch.notices().size(); left > 0; left--) {
+NoticeFields notice = lookahead.next();
             Finding finding = null;
-            if (outcomes.needsFinding(cursor)) {
-                finding = findings.get(BidKey.of(cursor));
+            if (outcomes.needsFinding(notice)) {
+                finding = findings.get(BidKey.of(notice));
                 if (finding == null || !canRelyOn(finding)) {
                     return Result.DONE;
                 }
             }
-            receipts.add(outcomes.record(cursor, finding, winLog));
+            receipts.add(outcomes.record(notice, finding, winLog));
         }
         int repeats = receipts.size() - (int) (winCount() - rowsBefore);
         return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts, repeats));

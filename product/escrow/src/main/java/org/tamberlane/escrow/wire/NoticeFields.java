@@ -49,8 +49,40 @@ public class NoticeFields {
     private final TextRange creative = new TextRange();
     private final TextRange requestId = new TextRange();
     private final TextRange impId = new TextRange();
-    private final List<byte[]> exchangeSpellings = new ArrayList<>();
-    private final List<String> exchangeNames = new ArrayList<>();
+    private final List<byte[]> exchangeSpellings;
+    private final List<String> exchangeNames;
+    private byte[] copiedTexts = {};
+
+    public NoticeFields() {
+        exchangeSpellings = new ArrayList<>();
+        exchangeNames = new ArrayList<>();
+    }
+
+    /** One for copies of another on its thread, with which it shares the names of exchanges. */
+    public NoticeFields(NoticeFields other) {
+        exchangeSpellings = other.exchangeSpellings;
+        exchangeNames = other.exchangeNames;
+    }
+
+    /** Becomes a copy that stays as it is when the other changes. */
+    public final void copy(NoticeFields other) {
+        System.arraycopy(other.numbers, 0, numbers, 0, NUMBERS);
+        campaign = other.campaign;
+        reservedNanoUsd = other.reservedNanoUsd;
+        costNanoUsd = other.costNanoUsd;
+        if (other.textBytes() + textBytes() > 0) {
+            if (other.textBytes() > copiedTexts.length) {
+                copiedTexts = new byte[2 * other.textBytes()];
+            }
+            int at = copy(other.creative, creative, copy(other.exchange, exchange, 0));
+            copy(other.impId, impId, copy(other.requestId, requestId, at));
+        }
+    }
+
+    private int copy(TextRange from, TextRange to, int at) {
+        System.arraycopy(from.bytes, from.from, copiedTexts, at, from.length());
+        return to.set(copiedTexts, at, at + from.length()).to;
+    }
 
     public final NoticeFields set(Notice notice) {
         Bid bid = notice.bid();

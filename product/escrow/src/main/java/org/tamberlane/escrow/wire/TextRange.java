@@ -13,7 +13,10 @@ public final class TextRange {
     int to;
 
     public TextRange set(byte[] newBytes, int newFrom, int newTo) {
-        bytes = newBytes;
+        // Storing a reference in an old object costs the collector a fence.
+if (bytes != newBytes) {
+bytes = newBytes;
+}
         from = newFrom;
         to = newTo;
         return this;

@@ -1,8 +1,5 @@
 package org.tamberlane.escrow.wire;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireWriter} wrote. Anything else ends in a {@link MalformedException}. */
 public final class WireReader {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-private final byte[] buffer;
+    private final byte[] buffer;
     private int end;
     private int position;
     private boolean hasRecords = true;
@@ -32,21 +27,6 @@ private final byte[] buffer;
     }
 
     public long number() {
-        if (position > buffer.length - Long.BYTES) {
-            return numberByBytes();
-        }
-        // Lengths vary at random, so a branch on each byte would mostly be mispredicted.
-        long word = (long) LONGS.get(buffer, position);
-        long lastBytes = ~word & 0x8080_8080_8080_8080L;
-        int next = position + (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
-        if (lastBytes == 0 || next > end) {
-            return numberByBytes();
-        }
-        position = next;
-        return Long.compress(word & (lastBytes ^ (lastBytes - 1)), 0x7F7F_7F7F_7F7F_7F7FL);
-    }
-
-    private long numberByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
             byte next = buffer[position++];
