@@ -113,7 +113,15 @@ class CorrectionTest {
     }
 
     @Test
-    void aPriceAfterTheWindowIsWrittenOffAsLateAndCountsAgainstTheBudget() {
+    void aLatePriceThatFreeMoneyCoversOnlyInPartIsWrittenOffWhole() {
+        withoutMultiplier(0);
+        story.pass(Story.UNTIL_CLOSED, holder);
+        story.win(holder.want(2).bid(), 0.5);
+        story.win(bid, 1);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(HALF, 0, 0, DOLLAR, 2, 0));
+    }
+
+    @Test void aPriceAfterTheWindowIsWrittenOffAsLateAndCountsAgainstTheBudget() {
         withoutMultiplier(0);
         story.pass(Story.UNTIL_CLOSED, holder);
         assertThat(story.held()).isZero();

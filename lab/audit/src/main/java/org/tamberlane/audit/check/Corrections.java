@@ -36,7 +36,7 @@ final class Corrections {
         boolean allowed = win != null
                 && win.campaignDay().equals(correction.campaignDay())
                 && (correction.cost() == 0
-                        ? win.writtenOff() > 0 && correction.charged() > 0
+                        ? win.charged() == 0 && correction.charged() > 0
                         : mayBeRepriced(win) && !correction.has("unpriced"));
         if (win == null || !allowed) {
             offences.add(() -> correction + " has nothing to correct");

@@ -132,9 +132,9 @@ final class WinChecks {
         Notice.Kind basis = row.recorded().basis();
         boolean named = sent.wins.stream().anyMatch(win -> win.kind() == basis && win.costNanoUsd() == cost);
         boolean reprices = saysMore(basis, before) && named;
-        // What a late notice adds may be written off, and what had been may stay so.
+        // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
-        boolean fallsShort = charged < price && charged >= before.chargedNanoUsd();
+        boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
         if ((cost != before.costNanoUsd() && !reprices)
                 || (charged != price && !(mayFallShort && fallsShort))
                 || cost - row.recorded().aboveBidNanoUsd() != price
