@@ -121,7 +121,8 @@ class CorrectionTest {
         assertThat(story.spend().totals()).isEqualTo(new Totals(HALF, 0, 0, DOLLAR, 2, 0));
     }
 
-    @Test void aPriceAfterTheWindowIsWrittenOffAsLateAndCountsAgainstTheBudget() {
+    @Test
+    void aPriceAfterTheWindowIsWrittenOffAsLateAndCountsAgainstTheBudget() {
         withoutMultiplier(0);
         story.pass(Story.UNTIL_CLOSED, holder);
         assertThat(story.held()).isZero();

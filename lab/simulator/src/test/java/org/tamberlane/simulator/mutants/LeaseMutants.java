@@ -165,12 +165,10 @@ final class LeaseMutants {
 
     private static String resolveIf(String condition) {
         return """
-                Bid bid = notice.bid();
-                BrokerLease lease = leases.get(bid.brokerLease());
-                LedgerAccount late = lease == null ? null : lease.account(bid.campaign(), bid.generation());
-                if (late != null && %s) {
-                    periods.resolve(late, bid);
-                    late.release(bid, 0);
+                BrokerLease lease = leases.get(notice.brokerLease());
+                int late = lease == null ? Arena.NONE : lease.find(notice.campaign(), notice.generation());
+                if (late != Arena.NONE && %s) {
+                    resolve(late, notice, 0);
                 }
                 """.formatted(condition) + LATE_CHARGE;
     }

@@ -38,7 +38,7 @@ final class NextVersion {
                     if (more() && !(text().equals("%s") && atEnd())) {
                         throw new AssertionError("a reader stopped short of its record's added field");
                     }""".formatted(FIELD), "position = end;"),
-            new Insertion("Page", WRITE_FIELD, "return out.toBytes();"),
+            new Insertion("snapshot/Page", WRITE_FIELD, "return out.toBytes();"),
             new Insertion(
                     "CampaignCodec",
                     "out.putAdded(0, offer.id().startsWith(\"%s\"), false, ByteSink::putFlag);"

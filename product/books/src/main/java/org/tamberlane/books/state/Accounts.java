@@ -106,7 +106,8 @@ final class Accounts {
         long read = 0;
         for (int i = from; i < to; i++) {
             int account = accounts[i];
-            read += sums.rows.load(rows.getInt(account, CAMPAIGN_SUMS)) + sums.rows.load(rows.getInt(account, DAY_SUMS));
+            read += sums.rows.load(rows.getInt(account, CAMPAIGN_SUMS))
+                    + sums.rows.load(rows.getInt(account, DAY_SUMS));
         }
         for (int i = from; i < to; i++) {
             read += periods.period(accounts[i], oldest ? 0 : periods.count(accounts[i]) - 1);

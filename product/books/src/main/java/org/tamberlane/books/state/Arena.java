@@ -1,8 +1,8 @@
 package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
  * Blocks of longs in one array. A block is known by its address, so reading it costs one cache miss, and the collector

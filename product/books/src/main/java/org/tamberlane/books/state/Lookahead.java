@@ -1,8 +1,8 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.escrow.wire.NoticeFields;
 import java.util.Arrays;
 import org.tamberlane.escrow.wire.NoticeCursor;
+import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
@@ -11,7 +11,7 @@ import org.tamberlane.escrow.wire.PackedNotices;
  */
 final class Lookahead {
     private final NoticeCursor cursor = new NoticeCursor();
-private final NoticeFields[] notices = new NoticeFields[Accounts.MOST_LOADED];
+    private final NoticeFields[] notices = new NoticeFields[Accounts.MOST_LOADED];
     private final int[] accounts = new int[Accounts.MOST_LOADED];
     private final long[] minutes = new long[Accounts.MOST_LOADED];
     private final int[] hashes = new int[Accounts.MOST_LOADED];
@@ -21,7 +21,7 @@ private final NoticeFields[] notices = new NoticeFields[Accounts.MOST_LOADED];
     private final Leases leases;
     private final Outcomes outcomes;
     private int count;
-private int taken;
+    private int taken;
 
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
@@ -31,7 +31,7 @@ private int taken;
         this.campaigns = campaigns;
         this.leases = leases;
         this.outcomes = outcomes;
-Arrays.setAll(notices, _ -> new NoticeFields(cursor));
+        Arrays.setAll(notices, _ -> new NoticeFields(cursor));
     }
 
     void start(PackedNotices batch) {
@@ -61,14 +61,15 @@ Arrays.setAll(notices, _ -> new NoticeFields(cursor));
         BrokerLease lease = null;
         for (int i = 0; i < count; i++) {
             // A broker's batch has few of another's bids.
-            lease = lease != null && lease.id() == notices[i].brokerLease() ? lease : leases.get(notices[i].brokerLease());
+            lease = lease != null && lease.id() == notices[i].brokerLease()
+                    ? lease
+                    : leases.get(notices[i].brokerLease());
             accounts[i] = lease == null ? Arena.NONE : lease.newest(notices[i].campaign());
         }
         campaigns.accounts.loadWhole(accounts, 0, count, false);
         read = outcomes.won.load(minutes, hashes, numbers, count)
                 + outcomes.lost.load(minutes, hashes, numbers, count)
                 + loadBooks(wins);
-        
     }
 
     /** A win also needs its campaign's id, and its day's figures by exchange. */

@@ -31,7 +31,6 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeCursor;
 import org.tamberlane.escrow.wire.NoticeFields;
 
 /** All of a shard's state. Only {@link #apply} changes it; the rest of the public face is for reading. */
@@ -59,7 +58,6 @@ public final class ShardState {
     final KeptMoney kept;
     final Outcomes outcomes;
     private final Lookahead lookahead;
-    
 
     /** Holds a notice that the leader asks about. */
     private final NoticeFields asked = new NoticeFields();
@@ -327,7 +325,7 @@ public final class ShardState {
         long rowsBefore = winCount();
         lookahead.start(batch.notices());
         for (int left = batch.notices().size(); left > 0; left--) {
-NoticeFields notice = lookahead.next();
+            NoticeFields notice = lookahead.next();
             Finding finding = null;
             if (outcomes.needsFinding(notice)) {
                 finding = findings.get(BidKey.of(notice));

@@ -12,11 +12,12 @@ public final class TextRange {
     int from;
     int to;
 
+    @SuppressWarnings("ReferenceEquality")
     public TextRange set(byte[] newBytes, int newFrom, int newTo) {
         // Storing a reference in an old object costs the collector a fence.
-if (bytes != newBytes) {
-bytes = newBytes;
-}
+        if (bytes != newBytes) {
+            bytes = newBytes;
+        }
         from = newFrom;
         to = newTo;
         return this;
