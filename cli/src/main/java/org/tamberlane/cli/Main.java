@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
+import org.tamberlane.command.Build;
 import org.tamberlane.command.Durations;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
@@ -104,11 +105,10 @@ public final class Main {
         return CommandLine.ExitCode.SOFTWARE;
     }
 
-    /** The version in the jar's manifest. */
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"tamberlane " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"tamberlane " + Build.VERSION};
         }
     }
 }

@@ -746,6 +746,7 @@ components:
               state:
                 enum: [ready, unready, up, silent, unknown]
                 description: "`up` is another ledger node that answers this one. A node that is cut off says `unknown` for `silent`"
+              version: {type: string, description: "Of its build, if it says"}
               problems: {type: array, items: {type: string}}
               silent_seconds: {$ref: "#/components/schemas/Count"}
               leads_shards: {type: array, items: {$ref: "#/components/schemas/Count"}}

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.command.Build;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
@@ -144,6 +145,8 @@ class DeliveryTest extends ApiTest {
                 .extracting(node ->
                         node.get("name").asText() + " " + node.get("state").asText() + node.path("leads_shards"))
                 .containsExactly("ledger ready[0]", "broker silent", "bidder-1 silent", "bidder-2 ready");
+        assertThat(api.get("/v1/nodes").json().findValuesAsText("version"))
+                .containsExactly(Build.VERSION, Build.VERSION);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.tamberlane.status;
 
 import java.util.List;
+import org.tamberlane.command.Build;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -13,12 +14,19 @@ import org.tamberlane.node.config.Role;
  *
  * @param problems why it is not ready; empty if it is
  * @param newestFormat the newest {@link Format} that its build knows
+ * @param version empty if its build is too old to say
  */
 public record NodeReport(
-        String name, Role role, String region, List<String> problems, Traffic traffic, int newestFormat) {
+        String name,
+        Role role,
+        String region,
+        List<String> problems,
+        Traffic traffic,
+        int newestFormat,
+        String version) {
     /** Of a node of this build. */
     public NodeReport(String name, Role role, String region, List<String> problems, Traffic traffic) {
-        this(name, role, region, problems, traffic, Format.NEWEST);
+        this(name, role, region, problems, traffic, Format.NEWEST, Build.VERSION);
     }
 
     public static NodeReport of(Node<?> node, Traffic traffic) {
@@ -29,7 +37,9 @@ public record NodeReport(
 
     void write(WireWriter out) {
         out.text(name).choice(role).text(region).list(problems, WireWriter::text);
-        out.record(traffic, (item, each) -> each.write(item)).number(newestFormat);
+        out.record(traffic, (item, each) -> each.write(item))
+                .number(newestFormat)
+                .text(version);
     }
 
     static NodeReport read(WireReader in) {
@@ -39,6 +49,7 @@ public record NodeReport(
                 in.text(),
                 in.list(WireReader::text),
                 in.record(Traffic::read),
-                in.index());
+                in.index(),
+                in.more() ? in.text() : "");
     }
 }

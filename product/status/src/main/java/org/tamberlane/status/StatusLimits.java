@@ -38,6 +38,7 @@ final class StatusLimits {
         Traffic traffic = node.traffic();
         return NAME.matcher(node.name()).matches()
                 && NAME.matcher(node.region()).matches()
+                && node.version().length() <= LONGEST_TEXT
                 && areShort(node.problems())
                 && areShort(traffic.noBidsByReason().keySet())
                 && traffic.answersByMicros().size() <= MOST_ITEMS

@@ -2,6 +2,7 @@ package org.tamberlane.admin.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -13,8 +14,11 @@ import picocli.CommandLine.Spec;
 
 /** A command that works through the admin API. It takes {@link AdminOptions}. */
 public abstract class AdminCommand implements Callable<Integer> {
-    /** With the start of the JVM, this comes to under 3 s. */
-    private static final long UNCONFIRMED_MILLIS = 2_000;
+    /** From the start of the JVM, which itself takes seconds on a busy machine. */
+    private static final long UNCONFIRMED_MILLIS = 2_500;
+
+    /** A healthy ledger gets this long, however late the call is made. */
+    private static final long LEAST_PATIENCE_MILLIS = 700;
 
     @Spec
     private CommandSpec spec;
@@ -36,10 +40,12 @@ public abstract class AdminCommand implements Callable<Integer> {
 
     /** Says soon that an edit may not be in force, unless the result is cancelled first. */
     protected final Future<?> warnUnlessConfirmed(String edit) {
+        long leftMillis =
+                UNCONFIRMED_MILLIS - ManagementFactory.getRuntimeMXBean().getUptime();
         return CompletableFuture.runAsync(
                 () -> err().println(
                                 edit + " is not confirmed yet, so bidding may be going on as before. Still waiting."),
-                CompletableFuture.delayedExecutor(UNCONFIRMED_MILLIS, TimeUnit.MILLISECONDS));
+                CompletableFuture.delayedExecutor(Math.max(leftMillis, LEAST_PATIENCE_MILLIS), TimeUnit.MILLISECONDS));
     }
 
     protected final PrintWriter out() {

@@ -73,6 +73,9 @@ public record NodeRoutes(
             json.put("silent_seconds", heard.silentSeconds());
             return;
         }
+        if (!heard.report().version().isEmpty()) {
+            json.put("version", heard.report().version());
+        }
         heard.report().problems().forEach(json.putArray("problems")::add);
         if (heard.report().role() == Role.BIDDER) {
             json.set("traffic", describe(heard.report().traffic()));
