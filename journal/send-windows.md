@@ -29,7 +29,8 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 | **Receipts carry the usual time** | 3 of 40 | A sender that heard nothing for 0.75 s repeated its whole window, though answers were only that far apart |
 | The time to a repeat follows the last answer's | 2 of 40 | A lull let full claims back in, which kept the wins from the leader, which then saw no queue |
 | The flag lasts 30 entries, claims stay short while answers are slow, and a long wait lowers the share of bids faster | 2 of 80 | Retries passed for a flood of repeats, and lifted the throttle |
-| Repeats count as retries for 10 s after new wins got 503, and bids stay lower while spools wait | See below | Spools hold a third as much at the end of the overload |
+| Repeats count as retries for 10 s after new wins got 503, and bids stay lower while spools wait | 2 of 60 | Spools hold a third as much at the end of the overload. But one seed in 700 of the other scenarios now kept too much money: see below |
+| **Claims are cut short only once the leader has said that it is behind,** and go less often first | 0 of 180 | |
 
 ## Wrong guesses
 
@@ -38,7 +39,18 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 - **That each sender could learn a longer usual time by sending less.** That works at the leader, which is alone on the log: if a third of the load takes
   two thirds as long, the delay is the disk's. Among eight brokers it gave false answers.
 - **That growth should be capped by what was under way.** With a round trip of 5 ms only one entry is ever in flight, so the leader's window never grew. The old first size had hidden that.
+- **That a sender can tell from its own slow answers when to cut its claims short.** Answers are slow after any outage, and under loss. Claims of four accounts and no names then
+  kept money for wins that were on record already, in one case for 172 s. Only the random scenarios found it. Short claims now need the leader's word.
 - **That a batch of nothing but repeats must log one of them,** to take its turn. It can be logged empty.
+
+## On real processes
+
+`OverloadFaultsTest` brings 40,000 wins a second to five ledger nodes whose books are interpreted. Each row is one run, on a host so busy that the ledger committed about 3,000 a second.
+
+| Code | Slowest commit in the overload | Outcome |
+|---|---|---|
+| Before bids stayed lower for spools | 0.84 s | Cuts took 0.32 s and nothing was written off. **The audit failed:** cut campaigns still held money after 50 s, probably for wins that were still in spools |
+| After | 0.71 s | Passed. Cuts took 0.50 s at worst, and nothing was written off |
 
 ## What it costs
 

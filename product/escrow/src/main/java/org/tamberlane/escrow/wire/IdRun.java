@@ -42,6 +42,12 @@ public final class IdRun {
     private byte[] digits = new byte[UUID_LENGTH];
 
     private final TextRange own = new TextRange();
+    private boolean spells = true;
+
+    /** From now on an id in digits is read with its right length, and any bytes. */
+    void skipDigits() {
+        spells = false;
+    }
 
     void restart() {
         lastLength = 0;
@@ -163,7 +169,7 @@ public final class IdRun {
         for (int dash : UUID_DASHES) {
             digits[dash] = '-';
         }
-        for (int i = 0; i < id.length(); i++) {
+        for (int i = 0; spells && i < id.length(); i++) {
             int at = dashed ? UUID_PLACES[i] : 2 * i;
             byte both = id.bytes[id.from + i];
             digits[at] = letters[(both >> 4) & 0xF];

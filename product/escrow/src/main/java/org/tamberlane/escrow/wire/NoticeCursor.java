@@ -11,7 +11,14 @@ public final class NoticeCursor extends NoticeFields {
         return over(new WireReader(notices.bytes()), notices.size());
     }
 
-    NoticeCursor over(WireReader bytes, int count) {
+    /** Over bytes that have just arrived, to check them. */
+    static NoticeCursor checking(WireReader bytes, int count) {
+        var cursor = new NoticeCursor();
+        cursor.run.skipDigits();
+        return cursor.over(bytes, count);
+    }
+
+    private NoticeCursor over(WireReader bytes, int count) {
         in = bytes;
         left = count;
         return this;

@@ -91,6 +91,11 @@ public final class NoticeRun {
         }
     }
 
+    /** For a reader that needs only the length of a request's id. */
+    void skipDigits() {
+        requestIds.skipDigits();
+    }
+
     public Notice read(WireReader in) {
         read(in, own);
         return own.notice();

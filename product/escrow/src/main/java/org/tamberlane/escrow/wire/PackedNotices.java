@@ -124,7 +124,7 @@ public final class PackedNotices extends AbstractList<Notice> {
         int count = (int) WireReader.upTo(MOST_NOTICES, in.number());
         int start = in.position();
         var summary = new Summary();
-        for (NoticeCursor each = new NoticeCursor().over(in, count); each.next(); ) {
+        for (NoticeCursor each = NoticeCursor.checking(in, count); each.next(); ) {
             summary.add(each);
         }
         return new PackedNotices(restarting(in.since(start)), summary);

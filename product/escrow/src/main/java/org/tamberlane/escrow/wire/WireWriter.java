@@ -15,6 +15,9 @@ public final class WireWriter {
 
     private static final int LONGEST_NUMBER = 10;
 
+    /** So that the few fields after a large one don't double the buffer. */
+    private static final int SPARE_BYTES = 64;
+
     private byte[] buffer = new byte[256];
     private int size;
     private int format = Format.NEWEST;
@@ -165,7 +168,7 @@ public final class WireWriter {
 
     private void makeRoom(int bytes) {
         if (buffer.length - size < bytes) {
-            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, bytes)));
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, bytes + SPARE_BYTES)));
         }
     }
 }
