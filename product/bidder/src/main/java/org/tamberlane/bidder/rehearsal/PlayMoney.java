@@ -69,10 +69,20 @@ public final class PlayMoney {
         return wallet;
     }
 
-    /** Gives the campaign a new revision, with the same offer. */
+    /** Gives the campaign a new revision. Half of those after the first have another id, so that they replace its row. */
     void edit(int campaign) {
         Offer offer = offers.get(campaign);
         long sequence = ++lastSequence;
+        if (sequence > offers.size() && sequence % 2 == 0) {
+            offer = new Offer(
+                    offer.id() + sequence,
+                    offer.bidCpm(),
+                    offer.zoneName(),
+                    offer.startTime(),
+                    offer.endTime(),
+                    offer.targeting(),
+                    offer.creatives());
+        }
         definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
         listings.add(new Listing(
                 sequence,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.escrow.token.Tokens.Purpose.LOSS;
 import static org.tamberlane.escrow.token.Tokens.Purpose.WIN;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -119,6 +121,23 @@ class TokensTest {
             assertThat(read.bid()).isEqualTo(bid);
             assertThat(read.leastCpmNanoUsd).isEqualTo(least);
         }
+    }
+
+    @Test
+    void signingAndVerifyingMakeNoGarbage() {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Token token = Token.of(BID, 0);
+        byte[] text = sign(WIN, BID);
+        int rounds = 10_000;
+        long before = threads.getCurrentThreadAllocatedBytes();
+        long numbers = 0;
+        for (int i = 0; i < rounds; i++) {
+            tokens.sign(WIN, token);
+            numbers += tokens.verify(WIN, text, 0, text.length).number;
+        }
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / rounds).isLessThan(8);
+        assertThat(numbers).isEqualTo(rounds * BID.number());
     }
 
     @Test

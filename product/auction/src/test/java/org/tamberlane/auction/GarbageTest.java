@@ -1,0 +1,94 @@
+package org.tamberlane.auction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.auction.json.JsonOutput;
+
+/** Matching, pricing and writing the answer make no garbage, even before they are compiled. */
+class GarbageTest implements Buyer, Reservation {
+    private static final int REQUESTS = 2_000;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final long[] funded = {-1};
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'banner':{'w':300,'h':250},'exp':30,'qty':{'multiplier':2.5}",
+                "'banner':{'w':300,'h':250},'pmp':{'private_auction':1,'deals':[{'id':'d','bidfloor':1}]}",
+                "'video':{'mimes':['video/mp4']}",
+                "'native':{'request':{'assets':[{'id':1,'title':{'len':90}},{'id':2,'img':{'type':3}}]}}"
+            })
+    void aBidMakesNone(String imp) {
+        String hours =
+                "'time_zone':'Europe/Berlin','targeting':{'hours_of_week':[13],'blocked_categories':['Alcohol']}";
+        String category = ",'categories':['IAB3']";
+        Market market = new Market()
+                .add("tied", "2", hours, Market.BANNER + category)
+                .add("too", "2", hours, Market.BANNER + category)
+                .add("blocked", "3", "", Market.BANNER + ",'categories':['IAB1']")
+                .add("deal", "2", "'targeting':{'deals':['d']}", Market.BANNER + category)
+                .add("video", "2", "", Market.VIDEO + category)
+                .add("native", "2", "", Market.NATIVE + category);
+        byte[] body = Market.request(imp, "'bcat':['IAB1','BSW1'],'site':{'cat':['483'],'cattax':7}")
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        var auctioneer = new Auctioneer(this, 1);
+        var out = new JsonOutput();
+        long garbage = 0;
+        int bids = 0;
+        for (int i = -REQUESTS; i < REQUESTS; i++) {
+            auctioneer.read(body, 0, body.length);
+            long before = THREADS.getCurrentThreadAllocatedBytes();
+            bids += auctioneer.bid(market.index, market.exchange, market.now.toEpochMilli());
+            out.clear();
+            auctioneer.writeResponse(market.exchange, out);
+            garbage += i < 0 ? 0 : THREADS.getCurrentThreadAllocatedBytes() - before;
+        }
+
+        assertThat(bids).isEqualTo(2 * REQUESTS);
+        // The least object has eight bytes. Compiling may make a few, once.
+        assertThat(garbage / REQUESTS).isLessThan(8);
+    }
+
+    @Override
+    public long[] fundedSlots() {
+        return funded;
+    }
+
+    @Override
+    public int winWindowSeconds() {
+        return 300;
+    }
+
+    @Override
+    public boolean isOutOfTime() {
+        return false;
+    }
+
+    @Override
+    public Reservation reserve(Bid bid) {
+        return this;
+    }
+
+    @Override
+    public void countMatches(int slot, MatchOutcome outcome, int impressions) {}
+
+    @Override
+    public void writeBidId(JsonOutput out) {
+        out.base36(1_000);
+    }
+
+    @Override
+    public void writeWinUrl(Bid bid, JsonOutput out) {
+        out.number(bid.creativeId().length());
+    }
+
+    @Override
+    public void writeLossUrl(Bid bid, JsonOutput out) {}
+}
