@@ -26,7 +26,11 @@ public final class PromiseCheck {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** A scenario with fewer would leave too many bids undecided. */
-    private static final int PROCESSORS_PER_SCENARIO = 8;
+    private static final int PROCESSORS_PER_SCENARIO = 6;
+
+    private static final List<Scenario> BY_DEFAULT = Stream.of(Scenario.values())
+            .filter(scenario -> scenario != Scenario.SILENCE)
+            .toList();
 
     private PromiseCheck() {}
 
@@ -35,7 +39,7 @@ public final class PromiseCheck {
         boolean held = false;
         if (arguments.length == 1 && line.endsWith(".json")) {
             held = judge(JSON.readValue(Path.of(line).toFile(), History.class));
-        } else if (line.matches("(\\d{1,18}( [1-9]( (crashes|links|spools|days))*)?)?")) {
+        } else if (line.matches("(\\d{1,18}( [1-9]( (crashes|links|spools|days|clients|silence))*)?)?")) {
             long seed = arguments.length > 0
                     ? Long.parseLong(arguments[0])
                     : ThreadLocalRandom.current().nextInt(1_000_000_000);
@@ -46,10 +50,10 @@ public final class PromiseCheck {
                     .toList();
             held = named.size() == 1
                     ? judge(record(named.getFirst(), seed, shards))
-                    : runSideBySide(named.isEmpty() ? List.of(Scenario.values()) : named, seed, shards);
+                    : runSideBySide(named.isEmpty() ? BY_DEFAULT : named, seed, shards);
         } else {
             System.err.println(
-                    "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days ...]]] | HISTORY.json");
+                    "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days|clients|silence ...]]] | HISTORY.json");
             System.exit(2);
         }
         System.exit(held ? 0 : 1);

@@ -79,7 +79,7 @@ public final class Admin {
             if (status / 100 == 2) {
                 return attempts;
             }
-            if (status != 0 && status != 503) {
+            if (status > 0 && status != 503) {
                 throw new IOException(method + " " + path + " got " + status);
             }
             Thread.sleep(100);
@@ -87,7 +87,7 @@ public final class Admin {
         throw new IOException(method + " " + path + " was not acknowledged in 120 s");
     }
 
-    /** Polls, so that a pause of this process can't make an answer look slow. Throws if the node dies. */
+    /** Polls, so that a pause of this process can't make an answer look slow. */
     private static Attempt await(Node node, Socket socket) throws IOException {
         long sent = History.now();
         long lastSilent = sent;
@@ -101,6 +101,8 @@ public final class Admin {
             } catch (SocketTimeoutException silent) {
                 lastSilent = before;
                 continue;
+            } catch (IOException closed) {
+                return new Attempt(node.name(), sent, lastSilent, History.now(), Attempt.DIED);
             }
             socket.setSoTimeout(5000);
             String rest = new String(socket.getInputStream().readNBytes(11), UTF_8);

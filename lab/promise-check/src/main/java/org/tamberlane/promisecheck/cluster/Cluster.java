@@ -97,8 +97,7 @@ public record Cluster(Path dir) {
         }
     }
 
-    private void command(Map<String, String> environment, String... arguments)
-            throws IOException, InterruptedException {
+    void command(Map<String, String> environment, String... arguments) throws IOException, InterruptedException {
         var line = new ArrayList<>(List.of("bin/tamberlane", "cluster"));
         line.addAll(List.of(arguments));
         line.addAll(List.of("--dir", dir.toString()));
@@ -130,6 +129,10 @@ public record Cluster(Path dir) {
 
     public void kill(List<Node> nodes) throws IOException, InterruptedException {
         signal("KILL", nodes);
+        awaitExit(nodes);
+    }
+
+    public void awaitExit(List<Node> nodes) throws InterruptedException {
         while (nodes.stream().anyMatch(this::isRunning)) {
             Thread.sleep(10);
         }
@@ -138,12 +141,16 @@ public record Cluster(Path dir) {
     public void awaitReady() throws IOException, InterruptedException {
         long giveUp = History.now() + 90 * History.SECOND;
         for (Node node : nodes()) {
-            while (!isReady(node)) {
-                if (History.now() > giveUp) {
-                    throw new IOException(node.name() + " was not ready 90 s after the fault ended");
-                }
-                Thread.sleep(200);
+            awaitReady(node, giveUp);
+        }
+    }
+
+    static void awaitReady(Node node, long giveUp) throws IOException, InterruptedException {
+        while (!isReady(node)) {
+            if (History.now() > giveUp) {
+                throw new IOException(node.name() + " was not ready 90 s after the fault ended");
             }
+            Thread.sleep(200);
         }
     }
 
@@ -157,7 +164,7 @@ public record Cluster(Path dir) {
         }
     }
 
-    private Process launch(List<String> line, Map<String, String> environment) throws IOException {
+    Process launch(List<String> line, Map<String, String> environment) throws IOException {
         var builder =
                 new ProcessBuilder(line).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
         builder.environment().putAll(environment);

@@ -52,16 +52,18 @@ public final class BidLoop {
         final SocketChannel channel;
         final String id;
         final Campaign campaign;
+        final String exchange;
         final boolean test;
         final int tmaxMillis;
         long writeBegan;
         long writeEnded;
         long lastSilent;
 
-        InFlight(SocketChannel channel, String id, Campaign campaign, boolean test, int tmaxMillis) {
+        InFlight(SocketChannel channel, String id, Campaign campaign, String exchange, boolean test, int tmaxMillis) {
             this.channel = channel;
             this.id = id;
             this.campaign = campaign;
+            this.exchange = exchange;
             this.test = test;
             this.tmaxMillis = tmaxMillis;
         }
@@ -97,11 +99,13 @@ public final class BidLoop {
     /** False if the bidder can't be reached. */
     private boolean send(Selector selector) throws IOException {
         SocketChannel channel = idle.isEmpty() ? SocketChannel.open() : idle.removeFirst();
-        URI url = bidder.bidUrl(random.nextBoolean() ? "default" : "final-losses");
+        String exchange = random.nextBoolean() ? "default" : "final-losses";
+        URI url = bidder.bidUrl(exchange);
         var call = new InFlight(
                 channel,
                 bidder.region() + "-" + count++,
                 campaigns.draw(random),
+                exchange,
                 random.nextInt(200) == 0,
                 TMAX_MILLIS[random.nextInt(TMAX_MILLIS.length)]);
         String body = """
@@ -178,6 +182,7 @@ public final class BidLoop {
                 call.id,
                 call.campaign.id(),
                 bidder.region(),
+                call.exchange,
                 call.test,
                 call.tmaxMillis * 1000L,
                 call.writeBegan,

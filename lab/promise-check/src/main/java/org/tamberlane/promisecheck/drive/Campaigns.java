@@ -23,6 +23,9 @@ public final class Campaigns {
     /** Every bid of a campaign with this prefix is won, and billed after its money has lapsed. */
     static final String BILLED_LATE = "late-";
 
+    /** Every bid of a campaign with this prefix is won, and notified at zero before its full price. */
+    static final String ZERO_FIRST = "zero-";
+
     private static final Set<Fault> WITH_NEW_CAMPAIGNS =
             Set.of(Fault.PAUSE_OF_UNKNOWN_CAMPAIGN, Fault.BRIEFLY_LONG_WINDOW);
     /** Enough that each shard is likely to get one. */
@@ -68,6 +71,8 @@ public final class Campaigns {
         }
         add(ROOMY, 30, 0, false, "daily_budget");
         add("even", 10, 0, false, "daily_budget");
+        add(ZERO_FIRST + "daily", 4, random.nextInt(100, 600), false, "daily_budget");
+        add(ZERO_FIRST + "total", 4, random.nextInt(600, 1500), false, "total_budget");
         define(History.FLOODED, "\"daily_budget\":\"100000\"", 10_000);
     }
 

@@ -9,9 +9,12 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.tamberlane.promisecheck.cluster.Admin;
+import org.tamberlane.promisecheck.cluster.Commands;
 import org.tamberlane.promisecheck.cluster.Node;
 import org.tamberlane.promisecheck.history.Dollars;
 import org.tamberlane.promisecheck.history.History;
+import org.tamberlane.promisecheck.history.History.Attempt;
+import org.tamberlane.promisecheck.history.History.Command;
 import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.PriceEdit;
 import org.tamberlane.promisecheck.history.History.Spend;
@@ -77,6 +80,18 @@ final class Cuts {
             var written = admin.write(ledgers, "PATCH", "/v1/campaigns", "text/csv", csv);
             rows.forEach((id, budget) -> history.cuts().add(new Cut(id, fault.name(), budget, true, written)));
         });
+    }
+
+    /** Pauses a campaign of the bulk group with the command line. */
+    void importPause(Commands commands) throws IOException, InterruptedException {
+        String id = "bulk-0";
+        Command command = commands.run("id,status\n" + id + ",paused\n", "campaigns", "import", "-");
+        long ended = History.now();
+        history.commands().add(command);
+        if (command.status() == 0) {
+            var confirmed = new Attempt("the command", command.askedFirst(), command.lastSilent(), ended, 200);
+            history.cuts().add(new Cut(id, fault.name(), 0, true, List.of(confirmed)));
+        }
     }
 
     private void single(List<Node> ledgers, String id, long budget, String patch) {

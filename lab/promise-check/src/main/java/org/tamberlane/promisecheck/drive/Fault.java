@@ -1,8 +1,10 @@
 package org.tamberlane.promisecheck.drive;
 
+import static org.tamberlane.promisecheck.history.Scenario.CLIENTS;
 import static org.tamberlane.promisecheck.history.Scenario.CRASHES;
 import static org.tamberlane.promisecheck.history.Scenario.DAYS;
 import static org.tamberlane.promisecheck.history.Scenario.LINKS;
+import static org.tamberlane.promisecheck.history.Scenario.SILENCE;
 import static org.tamberlane.promisecheck.history.Scenario.SPOOLS;
 
 import java.util.List;
@@ -53,7 +55,15 @@ enum Fault {
     CLOCKS_AHEAD_BRIEFLY(DAYS),
     CLOCKS_A_YEAR_AHEAD(DAYS),
     CLOCKS_A_DAY_AHEAD(DAYS),
-    CLOCKS_BEHIND(DAYS);
+    CLOCKS_BEHIND(DAYS),
+    SENDERS_LEAVE(CLIENTS),
+    SENDERS_LEAVE_TLS(CLIENTS),
+    STALLED_UPLOADS(CLIENTS),
+    STOP_WITH_WINS_UNREAD(CLIENTS),
+    FULL_DISK(CLIENTS),
+    SLOW_DISK(CLIENTS),
+    COMMANDS_AT_FROZEN_LEADER(CLIENTS),
+    NOTICES_STOP(SILENCE);
 
     private final Scenario scenario;
 

@@ -50,8 +50,9 @@ record Faults(
         switch (history.scenario()) {
             case CRASHES -> new CrashFaults(cluster, disrupt, targets, random).cause(fault);
             case LINKS -> new LinkFaults(cluster, disrupt, targets, random).cause(fault);
-            case SPOOLS -> new SpoolFaults(cluster, disrupt, targets, notices, tasks, history).cause(fault);
+            case SPOOLS, SILENCE -> new SpoolFaults(cluster, disrupt, targets, notices, tasks, history).cause(fault);
             case DAYS -> new ClockFaults(cluster, disrupt, targets, calendar, random).cause(fault);
+            case CLIENTS -> new ClientFaults(cluster, disrupt, targets, tasks, history).cause(fault);
         }
     }
 

@@ -72,11 +72,13 @@ record LinkFaults(Cluster cluster, Disruptions disrupt, Targets targets, RandomG
     }
 
     private void brieflyLongWindow() throws IOException, InterruptedException {
+        targets.cuts().singly(targets.ledgers());
+        targets.cuts().awaitAcknowledged();
         long from = History.now();
         cluster.setWinWindow(95);
         Thread.sleep(3000);
         cluster.setWinWindow(History.WIN_WINDOW / History.SECOND);
-        Thread.sleep(10_000); // the ledger tells the two windows' money apart to within this
+        Thread.sleep(5000); // until then, a permit for the longer window may be in use
         disrupt.ended(Condition.LONG_WINDOW, "", from);
         targets.cuts().createNew(targets.ledgers());
         Thread.sleep(2000);

@@ -18,11 +18,13 @@ import org.tamberlane.promisecheck.history.History.Request;
 /** Draws each bid's fate and sends its notices, every attempt to a region drawn afresh. */
 public final class Notices {
     private static final String PRICE = "${AUCTION_PRICE}";
+    private static final int DROPPED = -1;
     private static final int SWAMPING_REPEATS = 400;
     private final List<NoticeLine> bidders;
     private final History history;
     private final Tasks tasks;
     private volatile String swamped = "";
+    private volatile String silenced = "";
 
     public Notices(List<Node> bidders, History history, Tasks tasks) {
         this.bidders = bidders.stream().map(NoticeLine::new).toList();
@@ -33,6 +35,11 @@ public final class Notices {
     /** Sends that region the roomy campaign's notices, each many times over, and no others. "" ends it. */
     void swamp(String region) {
         swamped = region;
+    }
+
+    /** Drops each new win of that region's bids to one exchange. Repeats and 410s go on. "" ends it. */
+    void silence(String region) {
+        silenced = region;
     }
 
     void follow(Request request, Campaign campaign, JsonNode bid, long seed) {
@@ -47,6 +54,7 @@ public final class Notices {
         private final String winUrl;
         private final String lossUrl;
         private final SplittableRandom random;
+        private volatile boolean acknowledged;
 
         Fate(Request request, Campaign campaign, String winUrl, String lossUrl, SplittableRandom random) {
             this.request = request;
@@ -69,6 +77,9 @@ public final class Notices {
                 win(bid);
             } else if (campaign.id().startsWith(Campaigns.BILLED_LATE)) {
                 winAfter(random.nextLong(35 * SECOND, 50 * SECOND), bid);
+            } else if (campaign.id().startsWith(Campaigns.ZERO_FIRST)) {
+                retry(Kind.ZERO, priced(0), 0);
+                winAfter(random.nextLong(draw < 100 ? 30 * SECOND : 6 * SECOND), bid);
             } else if (draw < 120) {
                 win(price);
             } else if (draw < 150) { // repeated at once, and again after the window
@@ -178,6 +189,9 @@ public final class Notices {
         }
 
         private int send(Kind kind, String url, long cost, NoticeLine bidder) throws IOException, InterruptedException {
+            if (isSilenced(kind)) {
+                return DROPPED;
+            }
             if (kind == Kind.WIN
                     && bidder.region().equals(swamped)
                     && History.now() < request.writeBegan() + History.WIN_WINDOW) {
@@ -185,7 +199,18 @@ public final class Notices {
             }
             Notice notice = bidder.send(request.id(), kind, cost, url);
             history.notices().add(notice);
+            if (kind == Kind.WIN && notice.status() == 204) {
+                acknowledged = true;
+            }
             return notice.status();
+        }
+
+        private boolean isSilenced(Kind kind) {
+            return (kind == Kind.WIN || kind == Kind.ZERO)
+                    && request.region().equals(silenced)
+                    && request.exchange().equals(History.SILENT_EXCHANGE)
+                    && !acknowledged
+                    && History.now() - request.writeBegan() < 2 * History.HORIZON;
         }
     }
 }

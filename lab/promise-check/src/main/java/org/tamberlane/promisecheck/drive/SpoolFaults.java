@@ -37,6 +37,7 @@ record SpoolFaults(
                             () -> {});
                 });
             case WIN_FLOOD -> flood();
+            case NOTICES_STOP -> stopNotices();
             default -> throw new IllegalArgumentException(fault.name());
         }
     }
@@ -86,6 +87,22 @@ record SpoolFaults(
         flood.awaitHalfOfTheAnswers();
         cluster.restart(cluster.nodes("ledger"), ""); // The wins that still wait get 503.
         flood.awaitAnswers();
+    }
+
+    /** Neither an outage nor a restart in the middle may set back the count of bids that brought no win. */
+    private void stopNotices() throws IOException, InterruptedException {
+        String region = targets.bidder().region();
+        long from = History.now();
+        notices.silence(region);
+        tasks.sleep(280 * SECOND);
+        disrupt.partition(targets.minorRegion(), () -> {
+            targets.cuts().singly(Targets.insideFirst(targets.minorRegion(), targets.ledgers()));
+            Thread.sleep(5000);
+        });
+        disrupt.crash(List.of(targets.leader(), targets.bidder()), () -> {});
+        tasks.sleep(from + 680 * SECOND - History.now());
+        disrupt.ended(Condition.NO_NOTICES, region, from);
+        notices.silence("");
     }
 
     private void watchSpool(Node bidder, long until) throws InterruptedException {

@@ -20,6 +20,8 @@ public record History(
         Collection<Cut> cuts,
         Collection<PriceEdit> priceEdits,
         Collection<FloodWin> floodWins,
+        Collection<LeftWin> leftWins,
+        Collection<Command> commands,
         Collection<Isolation> isolations,
         Collection<Episode> episodes,
         Collection<Day> days,
@@ -30,8 +32,10 @@ public record History(
     public static final long SECOND = 1_000_000;
     public static final long WIN_WINDOW = 10 * SECOND;
     public static final long HORIZON = 100 * SECOND;
-    /** The campaign of the {@link FloodWin}s. It is not among the {@code campaigns}. */
+    /** The campaign of the {@link FloodWin}s and {@link LeftWin}s. It is not among the {@code campaigns}. */
     public static final String FLOODED = "flooded";
+
+    public static final String SILENT_EXCHANGE = "default";
 
     private static final long START_NANOS = System.nanoTime();
 
@@ -39,6 +43,8 @@ public record History(
         return new History(
                 scenario,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
@@ -72,6 +78,7 @@ public record History(
             String id,
             String campaign,
             String region,
+            String exchange,
             boolean test,
             long tmax,
             long writeBegan,
@@ -85,6 +92,8 @@ public record History(
 
     public enum Kind {
         WIN,
+        /** A win at a price of zero, which a later {@code WIN} corrects. */
+        ZERO,
         LOSS,
         /** The price {@code AUDIT}, a test bid's win, or loss reason 0. */
         MOVES_NO_MONEY,
@@ -111,8 +120,22 @@ public record History(
     /** The only notice of a bid that was asked for outside the timed load. */
     public record FloodWin(String bid, long cost, long sent, long answered, int status) {}
 
+    /** The only notice of such a bid, written in full by a sender that did not wait for the answer. */
+    public record LeftWin(String bid, long cost, String how) {}
+
+    /**
+     * One of the product's commands, given frozen nodes to ask first while a majority was running. It had asked the
+     * first by {@code askedFirst}, had not asked the second at {@code askedOnlyFirst}, and had printed nothing at {@code
+     * lastSilent}. The {@code status} is its exit status, or -1 if it did not end or never asked.
+     */
+    public record Command(
+            String words, long askedFirst, long askedOnlyFirst, long lastSilent, String output, int status) {}
+
     /** An edit, written in full to a node at {@code sent}. It was answered, or given up, after {@code lastSilent}. */
-    public record Attempt(String node, long sent, long lastSilent, long answered, int status) {}
+    public record Attempt(String node, long sent, long lastSilent, long answered, int status) {
+        /** The status if the node died before it answered. */
+        public static final int DIED = -1;
+    }
 
     public enum Condition {
         /** The node may have been frozen, at any time in the episode. */
@@ -126,10 +149,14 @@ public record History(
         /** The ledger's {@code win_window} may have been longer. */
         LONG_WINDOW,
         /** The region's bidder had wins in its spool, none of them of a campaign that was cut. */
-        BACKLOG
+        BACKLOG,
+        /** The stop switch of the exchange was confirmed, and had not been turned back. */
+        STOPPED,
+        /** The exchange {@link #SILENT_EXCHANGE} sent no new win for the region's bids. */
+        NO_NOTICES
     }
 
-    /** The {@code subject} is a node, or for a bidder its region. */
+    /** The {@code subject} is a node, an exchange, or for a bidder its region. */
     public record Episode(Condition condition, String subject, long from, long until) {
         public boolean covers(long time) {
             return from <= time && time <= until;

@@ -5,5 +5,8 @@ public enum Scenario {
     CRASHES,
     LINKS,
     SPOOLS,
-    DAYS
+    DAYS,
+    CLIENTS,
+    /** Takes 13 minutes, so it runs only when it is named. */
+    SILENCE
 }

@@ -107,6 +107,24 @@ final class BudgetChecks {
         return verdict.note("the largest bill was %.2f budgets".formatted(worst));
     }
 
+    /** A win at zero keeps its bid's money for its window, so the prices that follow in that time fit the budget. */
+    static Verdict zeroThenPrice(Evidence evidence) {
+        var verdict = new Verdict("2 Wins at zero and then at their price stay within the budget");
+        for (Campaign campaign : evidence.history.campaigns().values()) {
+            for (List<Story> stories : evidence.storiesByBudget(campaign.id())) {
+                long billed = stories.stream()
+                        .filter(story -> story.firstSent(Kind.ZERO) < story.firstSent(Kind.WIN)
+                                && story.acknowledged() <= story.windowEnd())
+                        .mapToLong(Story::owed)
+                        .sum();
+                if (billed > 0) {
+                    verdict.expect(billed <= campaign.budget(), () -> campaign + " was billed " + billed);
+                }
+            }
+        }
+        return verdict;
+    }
+
     static Verdict cuts(Evidence evidence) {
         return cuts(evidence, new Verdict("5 A cut takes hold in 2 s"), cut -> true);
     }
@@ -114,11 +132,11 @@ final class BudgetChecks {
     static Verdict cuts(Evidence evidence, Verdict verdict, Predicate<Cut> judged) {
         Map<String, Long> worstMillis = new TreeMap<>();
         for (Cut cut : evidence.history.cuts().stream().filter(judged).toList()) {
-            long start = evidence.start(cut);
             long[] latest = {0};
             atEachBid(evidence, cut.campaign(), (story, exposure) -> {
                 if (exposure > cut.budget()) {
-                    latest[0] = Math.max(latest[0], story.request().lastSilent() - start);
+                    long time = story.request().lastSilent();
+                    latest[0] = Math.max(latest[0], time - evidence.start(cut, time));
                 }
             });
             if (!evidence.stories(cut.campaign()).isEmpty()) {

@@ -114,6 +114,9 @@ final class Evidence {
     long arrival(List<Attempt> attempts) {
         long first = attempts.getLast().answered();
         for (Attempt attempt : attempts) {
+            if (attempt.status() == Attempt.DIED) {
+                continue;
+            }
             long arrived = attempt.sent();
             for (Episode freeze : episodes(Condition.FROZEN)
                     .sorted(Comparator.comparingLong(Episode::from))
@@ -133,6 +136,14 @@ final class Evidence {
     /** When a cut's 2 s begin. */
     long start(Cut cut) {
         return cut.bulk() ? cut.attempts().getLast().answered() : arrival(cut.attempts());
+    }
+
+    /** The same for a bid at that time, when a node may have had the edit, and died later without answering. */
+    long start(Cut cut, long time) {
+        return cut.attempts().stream()
+                .filter(attempt -> !cut.bulk() && attempt.status() == Attempt.DIED && time <= attempt.lastSilent())
+                .mapToLong(Attempt::sent)
+                .reduce(start(cut), Math::min);
     }
 
     List<Spend> reads(String campaign) {

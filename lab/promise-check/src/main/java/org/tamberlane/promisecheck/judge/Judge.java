@@ -22,6 +22,7 @@ public final class Judge {
                 BudgetChecks.exchangeBooks(evidence),
                 BudgetChecks.ledgerBooks(evidence),
                 BudgetChecks.limits(evidence),
+                BudgetChecks.zeroThenPrice(evidence),
                 WinChecks.writeOffs(evidence),
                 WinChecks.savedOnce(evidence),
                 WinChecks.refusedButSaved(evidence),
@@ -48,6 +49,17 @@ public final class Judge {
         if (history.scenario() == Scenario.LINKS) {
             verdicts.add(BudgetChecks.lateBills(evidence));
             verdicts.add(ReturnChecks.releasedAfterLongWindow(evidence));
+            verdicts.add(ReturnChecks.releasedBeforeLongWindow(evidence));
+        }
+        if (history.scenario() == Scenario.CLIENTS) {
+            verdicts.add(FloodChecks.leftWins(evidence));
+            verdicts.add(CommandChecks.asksAnother(evidence));
+            verdicts.add(CommandChecks.speaksUp(evidence));
+            verdicts.add(CommandChecks.stopSwitch(evidence));
+        }
+        if (history.scenario() == Scenario.SILENCE) {
+            verdicts.add(SilenceChecks.fewBids(evidence));
+            verdicts.add(SilenceChecks.otherBidsGoOn(evidence));
         }
         return verdicts;
     }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.tamberlane.promisecheck.history.History;
-import org.tamberlane.promisecheck.history.History.Kind;
 import org.tamberlane.promisecheck.history.History.Spend;
 import org.tamberlane.promisecheck.history.History.WinLine;
 
@@ -31,7 +30,7 @@ final class LogChecks {
             verdict.expect(
                     story != null
                             && story.lines().size() == 1
-                            && story.notices(Kind.WIN).anyMatch(notice -> notice.status() != 410)
+                            && story.wins().anyMatch(notice -> notice.status() != 410)
                             && line.bid().equals(story.bid().id())
                             && line.campaign().equals(story.bid().campaign())
                             && line.cost() == story.billed()

@@ -1,8 +1,10 @@
 package org.tamberlane.promisecheck.judge;
 
+import static java.util.stream.Collectors.toSet;
 import static org.tamberlane.promisecheck.history.History.SECOND;
 import static org.tamberlane.promisecheck.history.History.WIN_WINDOW;
 
+import java.util.Set;
 import java.util.function.Predicate;
 import org.tamberlane.promisecheck.history.History.Campaign;
 import org.tamberlane.promisecheck.history.History.Condition;
@@ -51,6 +53,34 @@ final class ReturnChecks {
                         > shortAgain);
     }
 
+    /** Judges the campaigns whose last bid came within 3 s of the raising of the window. */
+    static Verdict releasedBeforeLongWindow(Evidence evidence) {
+        Set<String> stoppedJustBefore = evidence.history.cuts().stream()
+                .map(Cut::campaign)
+                .filter(campaign -> {
+                    long lastBid = evidence.stories(campaign).stream()
+                            .mapToLong(story -> story.request().writeBegan())
+                            .max()
+                            .orElse(0);
+                    return evidence.episodes(Condition.LONG_WINDOW)
+                            .anyMatch(episode -> Math.abs(episode.from() - lastBid) < 3 * SECOND);
+                })
+                .collect(toSet());
+        return released(
+                evidence,
+                new Verdict("4 Money bid just before a longer window waits only for its own"),
+                read -> stoppedJustBefore.contains(read.campaign()));
+    }
+
+    /** How much longer than usual the campaign's bids promised to wait, while the ledger's window was long. */
+    private static long longerWindow(Evidence evidence, String campaign) {
+        return evidence.stories(campaign).stream()
+                .filter(story ->
+                        evidence.during(Condition.LONG_WINDOW, story.request().answerRead()))
+                .mapToLong(story -> story.bid().exp() - WIN_WINDOW)
+                .reduce(0, Math::max);
+    }
+
     private static Verdict released(Evidence evidence, Verdict verdict, Predicate<Spend> judged) {
         long worst = 0;
         long worstOnTheClock = 0;
@@ -59,10 +89,11 @@ final class ReturnChecks {
                 continue;
             }
             long arrived = evidence.arrival(cut.attempts());
+            long due = DUE + longerWindow(evidence, cut.campaign());
             for (Spend read :
                     evidence.reads(cut.campaign()).stream().filter(judged).toList()) {
                 long waited = evidence.timeWithLedger(arrived, read.asked());
-                if (waited > DUE) {
+                if (waited > due) {
                     verdict.expect(read.held() == 0, () -> read + ", " + waited / 1000 + " ms after " + cut);
                 }
                 if (read.held() > 0) {

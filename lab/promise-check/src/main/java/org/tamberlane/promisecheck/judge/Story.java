@@ -18,6 +18,10 @@ record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines
         return notices.stream().filter(notice -> notice.kind() == kind);
     }
 
+    Stream<Notice> wins() {
+        return Stream.concat(notices(Kind.WIN), notices(Kind.ZERO));
+    }
+
     long firstSent(Kind kind) {
         return notices(kind).mapToLong(Notice::sent).min().orElse(NEVER);
     }
@@ -40,13 +44,14 @@ record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines
     }
 
     /**
-     * What the exchange bills for it: the price, which is the same in every repeat, or the bid if none was taken. A price
-     * that got no answer may or may not have been taken, so the win log decides.
+     * What the exchange bills for it: the price, which is the same in every repeat, or the bid or a zero if none was
+     * taken. A price that got no answer may or may not have been taken, so the win log decides.
      */
     long billed() {
-        return notices(Kind.WIN)
-                .filter(notice -> notice.status() != 410)
-                .max(Comparator.comparing(this::wasTaken).thenComparing(Notice::priced))
+        return wins().filter(notice -> notice.status() != 410)
+                .max(Comparator.comparing(this::wasTaken)
+                        .thenComparing(Notice::priced)
+                        .thenComparing(notice -> notice.kind() == Kind.WIN))
                 .map(Notice::cost)
                 .orElse(0L);
     }

@@ -17,7 +17,7 @@ final class WinChecks {
     static Verdict savedOnce(Evidence evidence) {
         var verdict = new Verdict("3 An acknowledged win is saved once");
         for (Story story : evidence.stories) {
-            if (story.acknowledged() != Story.NEVER) {
+            if (story.wins().anyMatch(notice -> notice.status() == 204)) {
                 verdict.expect(story.lines().size() == 1, story::toString);
             }
         }

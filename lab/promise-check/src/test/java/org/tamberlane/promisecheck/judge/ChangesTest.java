@@ -49,6 +49,29 @@ class ChangesTest extends DoctoredHistory {
         assertThat(newerMoney().violated()).isTrue();
     }
 
+    @Test
+    void olderMoneyThatWaitsForANewerWindow() {
+        history.episodes().add(new Episode(Condition.LONG_WINDOW, "", 12 * SECOND, 20 * SECOND));
+        assertThat(olderMoney().held()).isTrue();
+        read("cut", 62, COST, 0);
+        assertThat(olderMoney().violated()).isTrue();
+    }
+
+    @Test
+    void aBidThatPromisedTheLongerWindowWaitsForItAndNoLonger() {
+        history.episodes().add(new Episode(Condition.LONG_WINDOW, "", 11 * SECOND, 20 * SECOND));
+        bidOf(new Bid("long", "cut", COST, 95 * SECOND), 11 * SECOND);
+        read("cut", 62, COST, 0);
+        assertViolated();
+        read("cut", 300, COST, 0);
+        history.episodes().add(new Episode(Condition.LEDGER_WHOLE, "", 0, 300 * SECOND));
+        assertThat(olderMoney().violated()).isTrue();
+    }
+
+    private Verdict olderMoney() {
+        return ReturnChecks.releasedBeforeLongWindow(new Evidence(history));
+    }
+
     private Verdict newerMoney() {
         return ReturnChecks.releasedAfterLongWindow(new Evidence(history));
     }

@@ -32,8 +32,16 @@ abstract class DoctoredHistory {
     static final long MIDNIGHT = 300 * SECOND;
     static final String TODAY = "2027-01-05";
     static final String TOMORROW = "2027-01-06";
-    final History history = History.empty(Scenario.SPOOLS);
+    final History history;
     final List<WinLine> log = new ArrayList<>();
+
+    DoctoredHistory() {
+        this(Scenario.SPOOLS);
+    }
+
+    DoctoredHistory(Scenario scenario) {
+        history = History.empty(scenario);
+    }
 
     @BeforeEach
     void soundHistory() {
@@ -48,6 +56,8 @@ abstract class DoctoredHistory {
         history.days().add(new Day(TOMORROW, MIDNIGHT, 2 * MIDNIGHT));
         bid("next-day", "roomy", MIDNIGHT);
         win("t1", "tight", 0, COST);
+        history.campaigns().put("zero", new Campaign("zero", COST, COST, true, false));
+        zeroThenPrice("z1", 0, SECOND, COST);
         bid("repriced", "roomy", 0);
         history.notices().add(new Notice("repriced", Kind.WIN, COST, false, "west", 2000, 3000, 204));
         history.notices().add(new Notice("repriced", Kind.WIN, COST / 2, true, "west", 4000, 5000, 204));
@@ -119,12 +129,24 @@ abstract class DoctoredHistory {
     void bidOf(Bid bid, long time) {
         history.requests()
                 .add(new Request(
-                        bid.id(), bid.campaign(), "east", false, TMAX, time, time, time, time + 1000, 200, bid));
+                        bid.id(),
+                        bid.campaign(),
+                        "east",
+                        "default",
+                        false,
+                        TMAX,
+                        time,
+                        time,
+                        time,
+                        time + 1000,
+                        200,
+                        bid));
     }
 
     void answered(String id, String campaign, long sent, long lastSilent, long read) {
         var bid = new Bid(id, campaign, COST, 5 * SECOND);
-        history.requests().add(new Request(id, campaign, "east", false, TMAX, sent, sent, lastSilent, read, 200, bid));
+        history.requests()
+                .add(new Request(id, campaign, "east", "default", false, TMAX, sent, sent, lastSilent, read, 200, bid));
     }
 
     void notice(String id, Kind kind, long time, int status) {
@@ -139,6 +161,13 @@ abstract class DoctoredHistory {
         bid(id, campaign, time);
         notice(id, Kind.WIN, time, 204);
         line(id, campaign, charged);
+    }
+
+    void zeroThenPrice(String id, long time, long priceAfter, long charged) {
+        bid(id, "zero", time);
+        history.notices().add(new Notice(id, Kind.ZERO, 0, true, "west", time + 1000, time + 1500, 204));
+        notice(id, Kind.WIN, time + priceAfter, 204);
+        line(id, "zero", charged);
     }
 
     void read(String campaign, long second, long held, long wins) {

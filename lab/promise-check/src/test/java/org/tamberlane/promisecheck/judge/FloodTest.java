@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.promisecheck.history.History.FLOODED;
 import static org.tamberlane.promisecheck.history.History.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.promisecheck.history.History.Attempt;
+import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.FloodWin;
 
 /** The checks of a flood of wins. */
@@ -40,6 +43,17 @@ class FloodTest extends DoctoredHistory {
     @Test
     void aDelayedCut() {
         bid("a2", "amid-flood", 32 * SECOND + 1);
+        assertViolated("A cut takes hold", "delays no cut");
+    }
+
+    @Test
+    void aCutHoldsForAsLongAsTheNodeThatGotItLives() {
+        history.cuts().removeIf(cut -> cut.campaign().equals("amid-flood"));
+        var attempts = List.of(attempt("a", 30_000, 34_000, Attempt.DIED), attempt("b", 40_000, 40_100, 200));
+        history.cuts().add(new Cut("amid-flood", "a flood", 0, false, attempts));
+        bid("a2", "amid-flood", 35 * SECOND);
+        assertThat(verdicts()).allMatch(Verdict::held);
+        bid("a3", "amid-flood", 33 * SECOND);
         assertViolated("A cut takes hold", "delays no cut");
     }
 

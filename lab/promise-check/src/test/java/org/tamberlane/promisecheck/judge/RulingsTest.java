@@ -66,7 +66,7 @@ class RulingsTest extends DoctoredHistory {
     @Test
     void aBidderThatPromisesItsOwnWindow() {
         var bid = new Bid("long", "roomy", COST, 45 * SECOND);
-        history.requests().add(new Request("long", "roomy", "east", false, TMAX, 0, 0, 0, 1000, 200, bid));
+        history.requests().add(new Request("long", "roomy", "east", "default", false, TMAX, 0, 0, 0, 1000, 200, bid));
         assertViolated("another win_window");
     }
 
