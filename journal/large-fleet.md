@@ -1,5 +1,7 @@
 # The cost of a large fleet
 
+Admission, partial leases and the report for every campaign are gone: see [flat-leases.md](flat-leases.md).
+
 ## The problem
 
 216 bidders at 2,000 requests a second of `field` took 53 cores, with 2 for brokers and 5 for the ledger. So the job's own shape, 600 such

@@ -1,5 +1,7 @@
 # Standing money
 
+Listings now give the whole fleet's standing money, and brokers add it to the bidders' wants: see [flat-leases.md](flat-leases.md).
+
 ## The problem
 
 Each bidder kept one bid ready for each campaign, which was enough for independent single-slot requests. Real matches
