@@ -2,6 +2,7 @@ package org.tamberlane.broker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class BrokerService implements Service {
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile List<Broker.ShardStatus> status;
     private volatile int bidderLeases;
+    private volatile long openedLeases;
 
     private BrokerService(Node<BrokerConfig> node) {
         this.node = node;
@@ -84,6 +86,11 @@ final class BrokerService implements Service {
                 .name("tamberlane_broker_bidder_leases")
                 .help("Live leases that bidders hold from this broker, over all shards.")
                 .callback(gauge -> gauge.call(bidderLeases))
+                .register(node.metrics());
+        CounterWithCallback.builder()
+                .name("tamberlane_broker_opened_leases_total")
+                .help("Leases that this broker has opened for bidders.")
+                .callback(counter -> counter.call((double) openedLeases))
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
                 Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
@@ -138,6 +145,7 @@ final class BrokerService implements Service {
         long nowNanos = System.nanoTime();
         broker.tick(nowNanos);
         bidderLeases = broker.bidderLeases();
+        openedLeases = broker.openedLeases();
         List<Broker.ShardStatus> before = status;
         status = broker.status(nowNanos);
         for (int shard = 0; shard < before.size(); shard++) {

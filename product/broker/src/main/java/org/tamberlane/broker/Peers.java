@@ -51,9 +51,7 @@ final class Peers implements Outbox {
 
     @Override
     public void send(String peer, Message message) {
-        if (message instanceof Message.Opened) {
-            traffic.openedLeases().inc();
-        }
+
         Link link = linksByName.get(peer);
         if (link != null) {
             byte[] frame = Wire.encode(message, formatByShard.applyAsInt(message.shard()));

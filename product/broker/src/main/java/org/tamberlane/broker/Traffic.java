@@ -13,20 +13,13 @@ final class Traffic {
             GaugeDataPoint links,
             CounterDataPoint sentBytes,
             CounterDataPoint receivedBytes,
-            CounterDataPoint dropped,
-            CounterDataPoint openedLeases) {}
+            CounterDataPoint dropped) {}
 
     private final Gauge links;
     private final Counter bytes;
     private final Counter dropped;
-    private final Counter openedLeases;
 
     Traffic(PrometheusRegistry registry) {
-        openedLeases = Counter.builder()
-                .withoutExemplars()
-                .name("tamberlane_broker_opened_leases_total")
-                .help("Requests for a lease that it has granted, with their repeats.")
-                .register(registry);
         links = Gauge.builder()
                 .name("tamberlane_broker_links")
                 .help("Open links, by the peer's role.")
@@ -51,7 +44,6 @@ final class Traffic {
                 links.labelValues(role),
                 bytes.labelValues(role, "sent"),
                 bytes.labelValues(role, "received"),
-                dropped.labelValues(role),
-                openedLeases);
+                dropped.labelValues(role));
     }
 }
