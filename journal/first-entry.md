@@ -20,7 +20,13 @@ committed, and refused entry 1 because its entry 0 did not match. The leader wen
 The same sum is one too high for a request that starts at entry 0, so a follower could have committed, and applied, a stale entry just
 after those sent. Lowering the index covers both.
 
-## How it was found
+## A relative
+
+A ledger of one node once answered 404 for a campaign that it had acknowledged before a restart. Ratis confirms a read on a lone leader at once, without waiting
+for that leader's first commit, when its commit index is still the one that it started with. `ReplicatedLog.awaitCurrent` now waits for that commit. Larger
+groups were not affected.
+
+## How the first was found
 
 Forcing the order of elections alone did not show it: the leader's first message to arrive named a previous entry, and the follower
 cut its log as it should. `ReplicaTest` therefore also delivers the heartbeat, as Ratis builds it. Without the fix, the follower's log

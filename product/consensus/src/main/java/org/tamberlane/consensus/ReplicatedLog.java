@@ -80,7 +80,9 @@ public final class ReplicatedLog<R> {
 
     /** Completes when this replica has applied everything that was acknowledged anywhere before the call. */
     public CompletableFuture<Void> awaitCurrent() {
-        if (guard.stage() != Gate.Stage.OPEN) {
+        // Ratis lets a lone leader answer before its first commit, when it knows only part of its log to be committed.
+        if (guard.stage() != Gate.Stage.OPEN
+                || (members().size() == 1 && leadingTerm().isEmpty())) {
             return CompletableFuture.failedFuture(new IOException("this replica has not caught up"));
         }
         return submit(CallId.getAndIncrement(), RaftClientRequest.readRequestType(), Message.EMPTY)

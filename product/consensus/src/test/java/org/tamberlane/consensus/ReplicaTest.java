@@ -214,6 +214,26 @@ class ReplicaTest {
     }
 
     @Test
+    void aLoneReplicaAnswersNoReadFromPartOfItsLog() throws Exception {
+        cluster.members.keySet().retainAll(List.of("a"));
+        cluster.found().start("a");
+        for (int commits = 1; commits <= 3; commits++) {
+            cluster.commit(1, 4);
+            cluster.stop("a");
+            cluster.start("a");
+
+            long startNanos = System.nanoTime();
+            while (cluster.log("a")
+                    .awaitCurrent()
+                    .handle((_, failure) -> failure != null)
+                    .get()) {
+                assertThat(System.nanoTime() - startNanos).isLessThan(PATIENCE.toNanos());
+            }
+            assertThat(cluster.state("a").all()).hasSize(commits);
+        }
+    }
+
+    @Test
     void anEntryMadeForAnotherTermIsVoid() throws Exception {
         cluster.found().start(ALL);
         ReplicatedLog<Integer> log = cluster.log(cluster.leader());

@@ -65,6 +65,10 @@ final class Patches implements Scenario {
                     nanos.length,
                     measured.size(),
                     nanos.length == 0 ? 0 : nanos[nanos.length / 2] / 1e6);
+            measured.stream()
+                    .filter(call -> call.state() == Future.State.FAILED)
+                    .findFirst()
+                    .ifPresent(call -> console.step("The first failure: %s", call.exceptionNow()));
             console.keep("ledger_cores", cores);
             console.keep("quiet_ledger_cores", quietCores);
         });

@@ -56,6 +56,9 @@ class PlainAdminUpgradeTest {
 
             nodes.start(ledger.name(), released);
             nodes.awaitReady(ledger.name());
+            // Through the log, since a lone node of the last release can answer a read before it has replayed all of
+            // that.
+            assertThat(call(nodes, "PATCH", "{\"bid_cpm\": \"3\"}")).startsWith("200");
             assertThat(call(nodes, "GET", "")).startsWith("200").contains("\"daily_budget\":\"40");
             Http.awaitBid(bidUrl(nodes), REQUEST);
         }
