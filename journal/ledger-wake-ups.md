@@ -108,7 +108,9 @@ tenuring threshold and the number of threads made no difference that one or two 
 Under 500 single PATCHes a second the node that took them woke 4,500 times a second, and edits' own entries took the log from 10 entries a second to 27. Edits now
 join the leader's next entry, unless none has come for 110 ms. The admin port takes turns, no request sets a timer, and the endpoint's lock is no longer a monitor, which
 cost a third thread's wake-up for each virtual thread that waited. Together those took the ledger from 1.89 cores to 1.17 and 1.33, where it took 0.4 without the patches.
-The median PATCH went from 211 to 259 and 284 ms. One of 18,500 failed, at a load average of 120, and its cause was not recorded.
+The median PATCH went from 211 to 259 and 284 ms. Run at the same time as `8187283`, beside 20,000 bid requests a second, it took 1.43 cores against 2.31,
+and the median was 281 ms against 228. One of 33,500 PATCHes failed on this machine. On a smaller, saturated one, 712 of 12,500 did. Neither cause was recorded, and
+`bench` now prints it.
 
 That misses the target of 0.5. Each edit still wakes a virtual thread twice, among 68 carriers, and its hold is sent to each replica about five times.
 
