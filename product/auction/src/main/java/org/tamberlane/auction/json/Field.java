@@ -1,8 +1,8 @@
 package org.tamberlane.auction.json;
 
 /**
- * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0, with no
- * gap, because a switch on an enum takes three more dependent loads for each field that is read.
+ * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0 to at most 127,
+ * with no gap, because a switch on an enum takes three more dependent loads for each field that is read.
  */
 public final class Field {
     public static final int NONE = -1;

@@ -19,9 +19,9 @@ final class FieldNames {
             .collect(toMap(FieldNames::numberOf, constant -> jsonName(constant.getName())));
 
     /** For each field: its name's {@link #head}, and its last eight bytes if it has as many. */
-    private static final long[] HEADS = new long[256];
+    private static final long[] HEADS = new long[Byte.MAX_VALUE + 1];
 
-    private static final long[] TAILS = new long[256];
+    private static final long[] TAILS = new long[Byte.MAX_VALUE + 1];
     private static final byte[] FIELD_BY_SLOT = new byte[1 << SLOT_BITS];
     private static final long MULTIPLIER = fill();
 
@@ -30,8 +30,8 @@ final class FieldNames {
     /** The array must have eight bytes from the name's start. */
     static int find(byte[] bytes, int from, int length) {
         long head = head(bytes, from, length);
-        int field = FIELD_BY_SLOT[slot(head, MULTIPLIER)] & 0xff;
-        if (HEADS[field] != head) {
+        int field = FIELD_BY_SLOT[slot(head, MULTIPLIER)];
+        if (field == Field.NONE || HEADS[field] != head) {
             return Field.NONE;
         }
         return length < Long.BYTES
@@ -78,12 +78,11 @@ final class FieldNames {
         }
         for (var random = new SplittableRandom(1); ; ) {
             long multiplier = random.nextLong();
-            Arrays.fill(FIELD_BY_SLOT, (byte) 0);
+            Arrays.fill(FIELD_BY_SLOT, (byte) Field.NONE);
             boolean perfect = true;
-            // The first field goes last, since an empty slot looks as if it held that one.
-            for (int field = NAMES.size() - 1; field >= 0 && perfect; field--) {
+            for (int field = 0; field < NAMES.size() && perfect; field++) {
                 int slot = slot(HEADS[field], multiplier);
-                perfect = FIELD_BY_SLOT[slot] == 0;
+                perfect = FIELD_BY_SLOT[slot] == Field.NONE;
                 FIELD_BY_SLOT[slot] = (byte) field;
             }
             if (perfect) {

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -12,15 +13,15 @@ import java.util.concurrent.locks.LockSupport;
  * runs them on nothing, and requests get them once they make no garbage.
  */
 final class SweepsTrial {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final Duration PAUSE = Duration.ofMillis(1);
-    private static final int RUNS_WITHOUT_PAUSE = 6_000;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final int RUNS_WITHOUT_PAUSE = 1_000;
+    private static final long PAUSE_GROWTH_NANOS = 1_000;
     private static final int BLOCKS = 3;
 
     private static volatile Sweeps best = new PlainSweeps();
 
     static {
-        // The launcher adds the module only for a bidder that has the optimising compiler.
+        // The launcher adds the module only for a bidder that has the optimising compiler, and has the sweeps compiled early.
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
             Thread.ofPlatform().name("sweeps-trial").daemon().start(SweepsTrial::run);
         }
@@ -33,30 +34,28 @@ final class SweepsTrial {
     }
 
     private static void run() {
-        for (Sweeps candidate : VectorSweeps.slowestFirst()) {
-            if (comesToMakeNoGarbage(candidate)) {
-                best = candidate;
+        List<Sweeps> candidates = VectorSweeps.slowestFirst();
+        Instant end = Instant.now().plus(PATIENCE);
+        for (int run = 0, passed = 0; passed < candidates.size() && Instant.now().isBefore(end); run++) {
+            for (int i = passed; i < candidates.size(); i++) {
+                if (makesNoGarbage(candidates.get(i), 1 + run % BLOCKS)) {
+                    best = candidates.get(i);
+                    passed = i + 1;
+                }
             }
+            LockSupport.parkNanos((run - RUNS_WITHOUT_PAUSE) * PAUSE_GROWTH_NANOS);
         }
     }
 
-    private static boolean comesToMakeNoGarbage(Sweeps sweeps) {
+    private static boolean makesNoGarbage(Sweeps sweeps, int blocks) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        byte[] bytes = new byte[Sweeps.BLOCK * (BLOCKS + 2)];
+        byte[] bytes = new byte[Sweeps.BLOCK * (blocks + 2)];
         int[] places = new int[bytes.length];
-        long[] masks = new long[Sweeps.WINDOW_MASKS * BLOCKS];
-        Instant end = Instant.now().plus(PATIENCE);
-        for (int run = 0; Instant.now().isBefore(end); run++) {
-            int blocks = 1 + run % BLOCKS;
-            long before = threads.getCurrentThreadAllocatedBytes();
-            sweeps.maskWindows(bytes, blocks, masks);
-            sweeps.maskBlocks(bytes, 0, blocks, masks);
-            sweeps.gather(bytes, 0, blocks, masks, bytes, places);
-            if (threads.getCurrentThreadAllocatedBytes() == before) {
-                return true;
-            }
-            LockSupport.parkNanos(run < RUNS_WITHOUT_PAUSE ? 0 : PAUSE.toNanos());
-        }
-        return false;
+        long[] masks = new long[Sweeps.WINDOW_MASKS * blocks];
+        long before = threads.getCurrentThreadAllocatedBytes();
+        sweeps.maskWindows(bytes, blocks, masks);
+        sweeps.maskBlocks(bytes, 0, blocks, masks);
+        sweeps.gather(bytes, 0, blocks, masks, bytes, places);
+        return threads.getCurrentThreadAllocatedBytes() == before;
     }
 }
