@@ -20,7 +20,7 @@ and 14 keys, and makes 0.41 bids of 840 bytes, 0.51 tokens and 0.12 notices. The
 | HTTP framing | 200 | A copy, a scan of the head and two missed branches |
 | Loop, routing, metrics | 400 | An overlapped miss, two clocks, two native calls and 300 instructions |
 | JSON syntax | 1,800 | A scan, 95 values at 12, and 20 missed branches |
-| JSON fields | 1,300 | 45 values at 20, and 15 missed branches |
+| JSON fields | 1,900 | 70 names at 8, 45 values at 20, and 15 missed branches. The first estimate, 1,300, forgot the names |
 | Matching | 2,700 | 2.5 dependent misses, 20 overlapped ones, and 150 postings at 1.5 |
 | Reserving | 300 | For each bid, a miss and three atomic operations |
 | Signing | 300 | For each token, three blocks and 150 to encode |
@@ -28,7 +28,7 @@ and 14 keys, and makes 0.41 bids of 840 bytes, 0.51 tokens and 0.12 notices. The
 | Notices, in Java | 100 | For each notice, three blocks and 400 more |
 | Other threads | 500 | A miss for each bid and notice, and 20 exchanges with the broker a second |
 | TLS | 1,500 | 1,900 bytes of AES-GCM, two records' set-up, and the keys' misses |
-| Gunzip | 7,400 | 1,620 symbols at 3 with streams interleaved, and 2,500 for the tables |
+| Gunzip | 19,000 | 1,620 symbols in a chain of 7 cycles, 300 missed branches and 2,500 for the tables. The first estimate, 7,400, needs several streams decoded together |
 
 The kernel's bounds are computed from measurements, and the others are estimates.
 
@@ -36,3 +36,13 @@ The kernel's bounds are computed from measurements, and the others are estimates
 
 One request thread took 19 to 37 µs a request within one hour on that machine, so runs that follow each other can't show a gain of a tenth.
 `lab/measure/duel` therefore pins all request threads to one processor and loads them in turn for 25 ms. Two processes of one build came out at 1.000 (0.991–1.006) of each other.
+
+## The same decisions
+
+`lab/measure/decisions` sent a million requests to `8187283` and to `af264a1d`, with 40 public requests as the samples, and 8,908 differed. None was among the 250,000 undamaged generated ones, and none changed to or from a refusal.
+Of each kind, 160 were shrunk to the fields that matter, and every one came down to the [rules on categories](category-tables.md).
+
+| Differences | Change | Cause |
+|---|---|---|
+| 8,734 | No bid became a bid | `bcat` has a number, an exchange's own code or a damaged one. That used to stop every campaign |
+| 174 | Another campaign bids | A page's `cat` or `pagecat` has such an entry, or one that is no text. A campaign with `blocked_categories` is now judged by the page's public categories, and stays out if there are none or the list can't be read |

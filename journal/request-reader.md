@@ -1,5 +1,7 @@
 # Reading bid requests
 
+The learned phrases have been replaced: see [reading-in-bulk.md](reading-in-bulk.md). The decisions about doubt still hold.
+
 ## The problem
 
 A bidder has about 15 µs of CPU for a request, and the kernel takes about half. That leaves some 7 µs to read 1.5–4 KB

@@ -21,7 +21,8 @@ final class SweepsTrial {
     private static volatile Sweeps best = new PlainSweeps();
 
     static {
-        // The launcher adds the module only for a bidder that has the optimising compiler, and has the sweeps compiled early.
+        // The launcher adds the module only for a bidder that has the optimising compiler, and has the sweeps compiled
+        // early.
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
             Thread.ofPlatform().name("sweeps-trial").daemon().start(SweepsTrial::run);
         }
@@ -36,7 +37,9 @@ final class SweepsTrial {
     private static void run() {
         List<Sweeps> candidates = VectorSweeps.slowestFirst();
         Instant end = Instant.now().plus(PATIENCE);
-        for (int run = 0, passed = 0; passed < candidates.size() && Instant.now().isBefore(end); run++) {
+        for (int run = 0, passed = 0;
+                passed < candidates.size() && Instant.now().isBefore(end);
+                run++) {
             for (int i = passed; i < candidates.size(); i++) {
                 if (makesNoGarbage(candidates.get(i), 1 + run % BLOCKS)) {
                     best = candidates.get(i);
