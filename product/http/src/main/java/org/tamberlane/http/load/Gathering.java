@@ -16,8 +16,8 @@ public final class Gathering {
     public static final int TICK_MILLIS = 4;
 
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** A turn lasts as long as this much work takes to arrive. */
-    static final long WORK_NANOS = TimeUnit.MICROSECONDS.toNanos(900);
+    /** The turn of a thread that is half busy. Others are in proportion to their idle time over their busy time. */
+    private static final long HALF_BUSY_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(2_700);
 
     private static final int TURNS_PER_DEADLINE = 4;
     /** How fast a short deadline is forgotten: by this share of the time since. */
@@ -96,7 +96,7 @@ public final class Gathering {
         busyShare += LATEST_TURN_WEIGHT * (Math.min(1, (double) workNanos / gatheredNanos) - busyShare);
         socketsPerNano += LATEST_TURN_WEIGHT * ((double) ready / gatheredNanos - socketsPerNano);
         // Clients must not run short of connections.
-        double wantedNanos = Math.min(WORK_NANOS / busyShare, open / 3.0 / socketsPerNano);
+        double wantedNanos = Math.min(HALF_BUSY_TURN_NANOS * (1 - busyShare) / busyShare, open / 3.0 / socketsPerNano);
         long longestNanos =
                 Math.max(shortestAllowedNanos / TURNS_PER_DEADLINE, TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
         turnNanos = Math.clamp((long) wantedNanos, SHORTEST_TURN_NANOS, longestNanos);

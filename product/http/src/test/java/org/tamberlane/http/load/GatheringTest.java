@@ -19,8 +19,8 @@ class GatheringTest {
     @Test
     void turnsFollowTheLoad() {
         assertThat(turnAt(2_000)).isEqualTo(LONGEST_TURN_NANOS);
-        assertThat(turnAt(10_000)).isBetween(3 * MILLIS, 6 * MILLIS);
-        assertThat(turnAt(47_000)).isEqualTo(SHORTEST_TURN_NANOS);
+        assertThat(turnAt(20_000)).isBetween(3 * MILLIS, 5 * MILLIS);
+        assertThat(turnAt(40_000)).isEqualTo(SHORTEST_TURN_NANOS);
     }
 
     @Test
