@@ -32,3 +32,14 @@ excess became a long one. And a real exchange times out and dials again, which c
 
 The limit needs no estimate of capacity. A turn serves in full until its requests reach that age, and refuses the rest, so the thread never idles and sheds only what it must. A limit of 20 ms for lasting
 queues bought shorter answers but no bids, and the ranking of exchanges had never been measured. Both are gone.
+
+## Result
+
+One run of `bench --scenario step,overload-limit --bidder-threads 1` on `3bc53d2a`, with everything on one 8-vCPU machine, where capacity was 31,250 requests a second:
+
+| Load, as a multiple of capacity | 1.0 | 1.2 | 1.4 | 1.6 | 1.8 | 2.0 | 2.2 |
+|---|---|---|---|---|---|---|---|
+| Bids, against those at capacity | 100% | 106% | 89% | 72% | **82%** | 40% | 9% |
+| p99, ms | 30 | 30 | 34 | 40 | 34 | 45 | 48 |
+
+At most 0.01% of answers were late. The step from 60% to 90% on 3,000 new connections shed nothing and had no late answer, but its worst second had a p99 of **21 ms**, against a target of 15.
