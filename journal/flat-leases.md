@@ -85,4 +85,40 @@ watches the campaigns that are wanted, and reads each of the others once in 10 s
 
 ## Delivery
 
-DELIVERY
+`simulate-delivery` on seed 1, as 8187283 and then this design. `FIELD` ran for 300 s and `SCARCE` for 200 s, both with
+1,000 campaigns and 3,000 requests a second.
+
+| | 12 bidders | 48 | 600 |
+|---|---|---|---|
+| `FIELD`, delivered, % | 98.55, 98.59 | 98.47, 98.52 | 96.16, 96.08 |
+| Its campaigns with under ten bids a bidder, % | 93.2, 92.2 | 95.1, 94.2 | 90.9, 90.6 |
+| `SCARCE`, delivered, % | 91.4, 92.1 | 91.7, 91.3 | 90.3, 90.6 |
+| `IDLE`, the worst of its 20 pages, sessions and crowds, % | 100, 100 | 100, 100 | 100, 100 |
+| The last $40 wanted everywhere, ms | 1,560, 1,280 | 980, 850 | 930, 810 |
+| The last $40 wanted in one region, ms | 2,580, 2,280 | 2,050, 2,400 | 1,650, 1,480 |
+| Demand that moves region, the slowest, ms | 0, 0 | 500, 750 | 500, 750 |
+| Entries a second in `FIELD`, at bidders | 1,419, 1,027 | 2,574, 2,118 | 12,514, 9,177 |
+| The same at the ledger | 1,317, 1,069 | 1,829, 1,429 | 2,573, 2,207 |
+
+Three more seeds with 48 bidders and 500 campaigns gave 98.19% before and 98.15% after, and 97.5% both times for the
+campaigns with under ten bids a bidder.
+
+## The start
+
+`bench-fleet --regions 1 --bidders 150` puts 75 bidders on each of two brokers. These are single runs on a 32-processor
+machine that other work kept at the load shown, so a thread got between all and a fifth of a processor. They show the
+order of the changes, and are no measure of the design on a machine of its own.
+
+| | Load | All ready, s | Leases asked for, or opened |
+|---|---|---|---|
+| The old leases | 35 | 59 | Not counted |
+| Flat accounts and no reports | 55 | 81 | Not counted |
+| And packed definitions | 85 | 29 | 1,838 asked for |
+| And patience | 80 | 33 | Not counted |
+| And the ration | 90 to 130 | 22 | 385 asked for |
+| The same | 90 to 180 | 32, and funded 0.4 s later | 643 opened |
+
+In the last run the two brokers then took 0.31 cores for the bids of 300,000 requests a second. When one was killed, 3.9%
+of the next 15 s had no permit. The goals of 10 s, 1.1 leases a bidder and 0.5% have not been shown. A profile of the
+start puts two fifths of a broker's thread in walking rows and a fifth in encoding grants and listings. The listings are
+still encoded for each bidder, and are the next thing to pack once.
