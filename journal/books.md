@@ -1,5 +1,7 @@
 # One shard's books
 
+Accounts are now rows that copy on write in one place: see [flat books](flat-books.md#snapshots).
+
 Only the chosen designs were built. The others were ruled out by reasoning, not by measurement.
 
 ## Snapshots copy on write, a page at a time

@@ -3,7 +3,7 @@
 ## What holds today
 
 From format 5, a win that is unpriced, notified at zero or without its multiplier keeps the rest of its bid's money until its period closes. The money is held on the
-bid's day, by `KeptMoney`. A higher price in time is paid from it. What a late price adds is paid from free money, or else written off as late, which counts against the budgets.
+bid's day, by `KeptMoney`. A higher price in time is paid from it. What a late price adds is paid from free money if that covers all of it, or else written off as late, which counts against the budgets.
 `CorrectableWins` remembers every such win until the horizon.
 
 ## The problem
@@ -19,6 +19,8 @@ Of 150,000 zeros, 50,000 never got their price, and of 150,000 timely wins that 
 | Resolve only the charge, and let the rest lapse in the account | Not built, though it is three lines and claims cover it for free. An unpriced win takes all its money out of the account, and a zero after it must put that back. By then the account may be gone, or belong to tomorrow, whose budget may have no room |
 | Charge the bid at once, and correct it downwards | Not built. A true zero would stay overcharged |
 | **Hold it on the day, by period and account** | Chosen. Charged plus held money is the bid's amount through any order of notices, so no correction can break a budget or meet a cut |
+
+At first a late price took whatever money was free. The check of the promises holds a late win to all or nothing, as the manual does, and found that.
 
 Claims name an account and no bid, so both the account and the kept money honour one in full. A backlog can thus hold up to twice what it claims.
 

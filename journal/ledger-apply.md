@@ -1,5 +1,7 @@
 # Halving the ledger's cost
 
+Accounts are now rows, and notices are applied from their bytes: see [flat books](flat-books.md).
+
 ## The problem
 
 At 1.2 M requests a second the ledger had to take half the CPU, half the win log and half the bytes between regions, and one shard had to commit 400,000 wins a
