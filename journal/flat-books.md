@@ -2,7 +2,7 @@
 
 ## What holds today
 
-An account is a row of two cache lines in one array of longs, its open periods are a ring in another, and its day and its campaign have one line of sums each (`Accounts`, `OpenPeriods`, `Sums`).
+An account is a row of two cache lines in an arena of longs, its open periods are a ring in another, and its day and its campaign have one line of sums each (`Accounts`, `OpenPeriods`, `Sums`).
 A loss, a report, a grant and a closing touch no object of the campaign. A notice is applied from its bytes, and a win's row is packed as it is made. `Lookahead` decodes 64 notices
 at a time and reads their lines first. Snapshots and the win log keep their layout.
 
@@ -25,7 +25,7 @@ Every run compared the win rows byte for byte. At the end of both logs, `8187283
 | With budgets in the sums, notices from bytes, and rows packed at once (`43e0a575`) | 0.85 |
 | Reading both ends of each row ahead, with varints read without branches | 0.74 to 0.81 |
 | Looking ahead across an entry's batches (`18cdb015`) | 0.83 to 0.89, so it was removed |
-| One array for each arena, where it had been chunks | 0.85 against that 0.88 |
+| One array for each arena, where it had been chunks | 0.85 against that 0.88. It was [taken back](#memory) after these runs |
 | Decoding once for both the look-ahead and the books | 0.74 against 0.75 |
 | With the plain loop for varints again (`ecd0e1e3`) | **0.62**, in one run: 121 millicores against 194 |
 
@@ -41,6 +41,11 @@ On the log of `bench`, which has more reports than notices and closes periods, t
 
 The compiler's default inlining gained 2 to 5% over the ledger's limits, which is not worth [its time to compile](ledger-cpu.md#the-compiler-and-the-collector).
 
+## Memory
+
+`simulate scale --wins 100000` plays six minutes of a full window. With one array for each arena, and rings that doubled, the heap reached 856 MB, and an entry that grew the array took up to 668 ms.
+Nearly half of the rings' arena was the smaller blocks that they had left behind. Arenas are chunks again, which never move, and a ring has room for 4, 16 or 72 periods before it doubles.
+
 ## Snapshots
 
 A campaign is still one page, so that `8187283` can read a snapshot until the upgrade. Its sums note the last snapshot that they have seen, and call on the page only at their first change after one. So accounts and moves of money
@@ -51,4 +56,4 @@ need no call of their own, and the second copy of each account's totals is gone.
 - An entry's notices are decoded once to check them and once to apply them. That takes 57 ns for a loss and 190 for a win, whose request id is spelled out both times and then packed again.
 - A win reads its campaign's id and its day's figures by exchange, which are objects. So are the parts of the sets of bids.
 - Reports, allotments and grants are lists of records.
-- An arena grows by copying, which stops the applying thread for as long as that takes. It never shrinks.
+- An arena never shrinks.

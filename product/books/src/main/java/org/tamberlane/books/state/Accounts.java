@@ -110,7 +110,7 @@ final class Accounts {
                     + sums.rows.load(rows.getInt(account, DAY_SUMS));
         }
         for (int i = from; i < to; i++) {
-            read += periods.period(accounts[i], oldest ? 0 : periods.count(accounts[i]) - 1);
+            read += periods.period(accounts[i], oldest ? 0 : Math.max(0, periods.count(accounts[i]) - 1));
         }
         loaded += read;
     }
