@@ -6,7 +6,7 @@ An account is a row of two cache lines in an arena of longs, its open periods ar
 A loss, a report, a grant and a closing touch no object of the campaign. A notice is applied from its bytes, and a win's row is packed as it is made. `Lookahead` decodes 64 notices
 at a time and reads their lines first. Snapshots and the win log keep their layout.
 
-**Applying costs 0.55 to 0.62 of what it did, which is still about ten times its bound.**
+**Applying costs 0.6 to 0.7 of what it did, which is still about ten times its bound.**
 
 ## The problem and the bound
 
@@ -27,9 +27,10 @@ Every run compared the win rows byte for byte. At the end of both logs, `8187283
 | Looking ahead across an entry's batches (`18cdb015`) | 0.83 to 0.89, so it was removed |
 | One array for each arena, where it had been chunks | 0.85 against that 0.88. It was [taken back](#memory) after these runs |
 | Decoding once for both the look-ahead and the books | 0.74 against 0.75 |
-| With the plain loop for varints again (`ecd0e1e3`) | **0.62**, in one run: 121 millicores against 194 |
+| With the plain loop for varints again (`ecd0e1e3`) | 0.62, in one run |
+| With arenas in chunks again, as it stands | **0.70**, in one run: 143 millicores against 203 |
 
-On the log of `bench`, which has more reports than notices and closes periods, the last build took **0.55**: 20 millicores against 37. Garbage had fallen from 38 to 20 MB/s at the second step.
+On the log of `bench`, which has more reports than notices and closes periods, those last two builds took 0.55 and **0.62**: 15 millicores against 24. So chunks may cost a tenth. Garbage had fallen from 38 to 20 MB/s at the second step.
 
 ## Wrong guesses
 
@@ -45,6 +46,7 @@ The compiler's default inlining gained 2 to 5% over the ledger's limits, which i
 
 `simulate scale --wins 100000` plays six minutes of a full window. With one array for each arena, and rings that doubled, the heap reached 856 MB, and an entry that grew the array took up to 668 ms.
 Nearly half of the rings' arena was the smaller blocks that they had left behind. Arenas are chunks again, which never move, and a ring has room for 4, 16 or 72 periods before it doubles.
+The heap is then 492 MB after five minutes, against 447 on `8187283`, and no entry after the first minute takes over 6 ms. Applying takes 0.12 of a core against 0.19 to 0.25, in runs on a busy host.
 
 ## Snapshots
 
