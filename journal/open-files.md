@@ -26,6 +26,7 @@ never dialled again, because the redial waited for the close of a channel that h
 
 - A connection is closed beneath TLS. Netty's ordinary close waits up to 3 s to send `close_notify`, and holds the file meanwhile.
 - gRPC's accepting thread outran the one that closed connections, and used up the files all the same. One thread now does both.
+- A restarted node took up to 660 ms to refuse its first edit on a busy machine, in loading classes, which broke the 2 s of a cut. It now sends itself one malformed edit before it opens the port.
 - Connections with a token could fill the port as well, by resting. They give way once they outnumber those without a key.
 - gRPC pings an idle connection only after two hours, so a peer's abandoned connections would have kept their places. It now pings after 30 s.
 - A crowd that dials faster than the limit for each handshake can still push out a peer before it shows its key. With the shipped units'

@@ -28,8 +28,6 @@ import org.tamberlane.admin.fleet.NodeRoutes;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.OtherNodes;
-import org.tamberlane.admin.http.Problem;
-import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Router;
 import org.tamberlane.node.config.FleetConfig;
@@ -104,9 +102,6 @@ public final class AdminApi implements WebServer.Handler {
         // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + BUSY_CALLS);
-        // A node that is starting must refuse edits within half a second, and loading the JSON library takes most of
-        // that.
-        ticker.execute(() -> Reply.line(Problem.of(new UnavailableException("")).json()));
         var _ = ticker.scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
     }
 

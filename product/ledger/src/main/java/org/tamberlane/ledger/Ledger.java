@@ -109,6 +109,7 @@ public final class Ledger implements Service {
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
         node.http()
                 .mount(LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
+        AdminWarmUp.run(admin, node.fleet().adminTokens());
     }
 
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */
