@@ -30,7 +30,8 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 | The time to a repeat follows the last answer's | 2 of 40 | A lull let full claims back in, which kept the wins from the leader, which then saw no queue |
 | The flag lasts 30 entries, claims stay short while answers are slow, and a long wait lowers the share of bids faster | 2 of 80 | Retries passed for a flood of repeats, and lifted the throttle |
 | Repeats count as retries for 10 s after new wins got 503, and bids stay lower while spools wait | 2 of 60 | Spools hold a third as much at the end of the overload. But one seed in 700 of the other scenarios now kept too much money: see below |
-| **Claims are cut short only once the leader has said that it is behind,** and go less often first | 0 of 180 | |
+| **Claims are cut short only once the leader has said that it is behind,** and go less often first | 0 of 180, and then two fresh ones | At under 900 a second, brokers changed their way to a slow leader, and each batch was logged once for each way |
+| While it is behind, the leader knows a batch by its number alone | Those two pass | |
 
 ## Wrong guesses
 

@@ -1,8 +1,10 @@
 package org.tamberlane.books.leader;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Message.Receipts;
@@ -34,6 +36,10 @@ final class NoticeBacklog {
     private final NoticeQueue<Command.Settle> forwarded = new NoticeQueue<>();
     private final NoticeQueue<Command.Settle> losses = new NoticeQueue<>();
     private final Map<BatchId, Held> held = new HashMap<>();
+
+    /** Brokers draw them at random, so one that is held already is a copy that came by another way. */
+    private final Set<Long> heldNumbers = new HashSet<>();
+
     private final ShardState state;
 
     /** How many other wins may go before the next forwarded ones. */
@@ -73,6 +79,7 @@ final class NoticeBacklog {
     /** The entry with these batches has been applied or has failed. */
     void completed(List<BatchId> batches) {
         batches.forEach(held::remove);
+        batches.forEach(batch -> heldNumbers.remove(batch.number));
     }
 
     boolean hasWins() {
@@ -114,10 +121,15 @@ final class NoticeBacklog {
     }
 
     private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
-        if (!batch.notices().notices().isEmpty()
+        // Otherwise a copy is logged too, since only its way back may work.
+        boolean isNeedless =
+                newWinsLag.isBehind() && heldNumbers.contains(batch.notices().batch());
+        if (!isNeedless
+                && !batch.notices().notices().isEmpty()
                 && queue.notices() < mostNotices
                 && !held.containsKey(new BatchId(batch))) {
             held.put(new BatchId(batch), new Held(batch.notices().isForwarded(), KnownRepeats.NONE));
+            heldNumbers.add(batch.notices().batch());
             queue.add(batch.notices(), batch);
         }
     }
