@@ -11,7 +11,7 @@ A body is read in place, in four steps. Nothing is learned from earlier requests
 
 A page's hosts and categories are read only when a campaign asks. The sweeps use the Vector API once `SweepsTrial` has seen them compiled, and tables until then.
 
-**It takes half the time on real requests of many exchanges, and is level with the old reader on the default workload in a bidder.** The aim for that workload, 8,000 cycles, was missed: it takes 14,000 to 15,000.
+**It takes half the time on real requests of many exchanges, and is level with the old reader on the default workload in a bidder.** The aim for that workload, 8,000 cycles, was missed: it takes 13,000 to 15,000.
 
 ## The problem
 
@@ -74,8 +74,11 @@ The incubator module costs a warning at each start, and keeps the module graph o
 
 ## What is left
 
-Syntax is at 2.8 times its bound and the fields at 4.5. Names are 3,000 of the fields' 8,600 cycles, and the rest is flat. Places of 16 bits would halve the stores in gathering, but need a second way for bodies over 64 KB.
+Syntax is at 2.6 times its bound and the fields at 4.3. Names are 2,900 of the fields' 8,100 cycles, and the rest is flat. Places of 16 bits would halve the stores in gathering, but need a second way for bodies over 64 KB.
 Unchecked memory access would take the bounds checks out of names; it was not tried, since every index here comes from a sender's bytes.
+
+The first request of a kind was to take under 5 ms. The rehearsal now has rare spellings, and on the overloaded machine `lab/measure/first-requests` put 14 of 15 real samples and all ordinary kinds under that.
+Requests at the limits miss it: 2,000 international domains took 51 ms at first, against 90 before, and a megabyte of untidy categories 33 against 81. With 400 segments the median was 1.2 ms and the worst of 11 was 2.4, which is too few for a p99.
 
 Garbage is left only where a request has an exponent in a number that is read, a name that needs parsing and is not remembered, or more items than a list keeps. One of the 40 samples has such a `badv`.
 

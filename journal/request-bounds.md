@@ -37,6 +37,31 @@ The kernel's bounds are computed from measurements, and the others are estimates
 One request thread took 19 to 37 µs a request within one hour on that machine, so runs that follow each other can't show a gain of a tenth.
 `lab/measure/duel` therefore pins all request threads to one processor and loads them in turn for 25 ms. Two processes of one build came out at 1.000 (0.991–1.006) of each other.
 
+## The stages against their bounds
+
+These are cycles a request from one run of `lab/measure/profile` on the default workload, on a machine that was overloaded fourfold.
+
+| Stage | Bound | `8187283` | `1bef8b0c` | Of its bound |
+|---|---|---|---|---|
+| Kernel receive | 1,900 | 8,309 | 7,159 | 3.8 |
+| Kernel send | 15,600 | 34,597 | 27,934 | 1.8 |
+| Deadline guard | 40 | 3,339 | 932 | 23.3 |
+| Polling, naps | 3,200 | 7,090 | 5,530 | 1.7 |
+| HTTP framing | 200 | 1,469 | 1,351 | 6.8 |
+| Loop, routing, metrics | 400 | 10,906 | 7,655 | 19.1 |
+| JSON syntax | 1,800 | 6,907 | 4,725 | 2.6 |
+| JSON fields | 1,900 | 7,327 | 8,134 | 4.3 |
+| Matching | 2,700 | 9,556 | 7,347 | 2.7 |
+| Reserving | 300 | 3,246 | 2,532 | 8.4 |
+| Signing | 300 | 1,610 | 1,163 | 3.9 |
+| Writing the answer | 200 | 969 | 646 | 3.2 |
+| Notices, in Java | 100 | 2,183 | 1,262 | 12.6 |
+| Other threads | 500 | 10,886 | 6,867 | 13.7 |
+| All | 29,140 | 108,393 | 83,235 | 2.9 |
+
+The builds take turns of 3 s, in which that machine's speed moved by a tenth or more. So some of this difference is luck: the kernel's send does nearly the same work in both, and in another run it was a tenth dearer in the newer build.
+The kernel's bounds come from a loop that holds both ends of its connections in one thread. The C floor took 42,000 to 50,000 cycles beside these bidders, which is over twice their sum of 20,700, so no server of another process's requests comes near them.
+
 ## The same decisions
 
 `lab/measure/decisions` sent a million requests to `8187283` and to `af264a1d`, with 40 public requests as the samples, and 8,908 differed. None was among the 250,000 undamaged generated ones, and none changed to or from a refusal.
