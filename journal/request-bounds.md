@@ -71,3 +71,6 @@ Of each kind, 160 were shrunk to the fields that matter, and every one came down
 |---|---|---|
 | 8,734 | No bid became a bid | `bcat` has a number, an exchange's own code or a damaged one. That used to stop every campaign |
 | 174 | Another campaign bids | A page's `cat` or `pagecat` has such an entry, or one that is no text. A campaign with `blocked_categories` is now judged by the page's public categories, and stays out if there are none or the list can't be read |
+
+A second million, with another seed and against `1bef8b0c`, had 8,721 of the first kind and 14 of the second. Ten of those 14 had a segment in `site.content.data` with a `segtax`, which now counts as a category.
+Between the build that first had the new rules and `1bef8b0c`, none of 300,000 requests differed, so the work on speed changed no decision.
