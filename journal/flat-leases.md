@@ -116,9 +116,14 @@ order of the changes, and are no measure of the design on a machine of its own.
 | And packed definitions | 85 | 29 | 1,838 asked for |
 | And patience | 80 | 33 | Not counted |
 | And the ration | 90 to 130 | 22 | 385 asked for |
-| The same | 90 to 180 | 32, and funded 0.4 s later | 643 opened |
+| The same, three more runs | 90 to 180 | 25, 27 and 32, and funded 0.4 s later at most | 3.5 to 4.3 a bidder opened |
 
-In the last run the two brokers then took 0.31 cores for the bids of 300,000 requests a second. When one was killed, 3.9%
-of the next 15 s had no permit. The goals of 10 s, 1.1 leases a bidder and 0.5% have not been shown. A profile of the
+In those three runs the two brokers then took 0.30 to 0.34 cores for the bids of 300,000 requests a second. When one was
+killed, 0.05%, 3.9% and 50% of the next 15 s had no permit. The last of these ran with a tight heap
+(`-XX:MaxNewSize=64m -XX:MaxHeapFreeRatio=35`) and was already 5% short of permits before the kill. Its logs were not
+kept, so the cause is not known. A broker with 75 bidders has 190 MB of live heap, but 970 to 1,400 MB resident, because
+G1 grows the heap during the start and does not give it back. A smaller first heap did not cure that.
+
+The goals of 10 s, 1.1 leases a bidder, 0.5% and 400 MB have not been shown. A profile of the
 start puts two fifths of a broker's thread in walking rows and a fifth in encoding grants and listings. The listings are
 still encoded for each bidder, and are the next thing to pack once.
