@@ -1,5 +1,7 @@
 # Bounding the work of one request
 
+The shortlist and the layered exclusions have been replaced, as [campaign-rows.md](campaign-rows.md) tells. The sieve, the allowances and the clock hold.
+
 ## The problem
 
 Every limit was on one list, and the costs multiplied. We wrote the worst requests that we could think of as `CostlyRequest`, and most were worse than the four that had been reported.

@@ -1,5 +1,7 @@
 # The campaign index
 
+The index is now made of rows, as [campaign-rows.md](campaign-rows.md) tells. Anchors, signatures, fingerprints and pairs are as described here.
+
 ## The problem
 
 Find the dearest campaign that matches an imp and has money, among 40,000, in about 3 µs, and not much more among

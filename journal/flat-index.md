@@ -1,5 +1,7 @@
 # A flat index in layers, and the stall in bulk edits
 
+Campaigns are no longer objects, and postings lead straight to their rows: see [campaign-rows.md](campaign-rows.md). The directory and the layers remain.
+
 ## The problem
 
 A profile of a real bidder gave the index and rules 22% of the process, about 10 µs a request, against 2–4 µs in a timing loop. The
