@@ -106,12 +106,16 @@ public final class Auctioneer {
             }
         }
         losers.count(index, postings, fundedSlots);
+        if (bidCount == 0) {
+            candidates.finish();
+        }
         return bidCount;
     }
 
-    /** Appends the response's JSON, after {@link #bid} has made at least one bid. */
+    /** Appends the response's JSON, once, after {@link #bid} has made at least one bid. */
     public void writeResponse(ExchangeSettings exchange, JsonOutput out) {
         ResponseWriter.write(bids, bidCount, exchange, buyer.winWindowSeconds(), out);
+        candidates.finish();
     }
 
     /** After {@link #bid} has made none. */

@@ -56,7 +56,7 @@ public final class Candidates {
         return sieve.index();
     }
 
-    /** Lets go of the index, whose pages would otherwise stay in memory until the next request. */
+    /** Lets go of the index, whose old pages an idle thread would otherwise keep in memory. */
     public void finish() {
         sieve.start(CampaignIndex.EMPTY, sieve.slots());
     }
