@@ -104,6 +104,8 @@ class UnjudgedRulesTest {
             'IAB11-4'      | 'app':{'content':{'data':[{'segment':[{'id':387}],'ext':{'segtax':'7'}}]}}    | false
             'IAB11-4'      | 'site':{'content':{'data':[{'segment':[{'id':'386','ext':{'segtax':6}}]}]}}   | false
             'IAB11-4'      | 'site':{'content':{'data':[{'segment':[{'id':'IAB11-4'}]}]}}                  | false
+            'IAB11-4'      | 'site':{'content':{'data':[{'ext':{'segtax':1},'segment':[{'id':'segment1'}]}]}} | true
+            'IAB11-4'      | 'site':{'content':{'data':[{'ext':{'segtax':7},'segment':[{'id':'9999'}]}]}}  | false
             'IAB11-4'      | 'site':{'content':{'genres':['386']}}                                         | false
             'IAB11-4'      | 'site':{'content':{'data':[{'ext':{'segtax':6},'segment':[{'id':'483'}]}]}}   | true
             'IAB11-4'      | 'site':{'content':{'data':[{'ext':{'segtax':600},'segment':[{'id':'386'}]}]}} | true

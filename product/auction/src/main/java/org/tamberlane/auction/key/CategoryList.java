@@ -77,12 +77,18 @@ public final class CategoryList {
         }
     }
 
-    /** Adds an id that may be no category, so that words in it are not taken for names. */
+    /** Adds an id that may be no category. Unless it is a number or public as it stands, it is passed over. */
     public void addId(Text entry, Effort effort) {
         if (entry.hasAt(0, "iab")) {
             add(entry, effort);
-        } else {
-            addCode(entry);
+            return;
+        }
+        int last = size();
+        addCode(entry);
+        if (size() > last && !numbers.get(last) && !PUBLIC.containsKey(keys.getLong(last))) {
+            size = last;
+            keys.size(last);
+            taxonomies.size(last);
         }
     }
 
