@@ -71,6 +71,10 @@ Rows alone did not quiet the collector. An edit of 40,000 end times still decode
 Now a digest tells the indexer that only the flight or the price differs, and it changes the row in place (`a41a4f01`). The revision is written last and read first, so no bid names a new revision under an old flight.
 An edit of every campaign's targeting or creatives still writes new rows and makes that garbage, and an edit of every price files the postings anew.
 
+**The tail still misses its 5 ms.** On a separate 8-vCPU machine at 17,500 requests a second, one run through both edits had a p99 of 51 ms in its worst second. The edit of end times
+left four pauses of 3 to 6 ms. But the edit of prices brought on six collections, among them a mixed one of 48 ms that was left over from loading, and another of 15 ms followed. So what remains is G1's
+handling of the heap as a whole. ZGC is the next thing to measure, now that a request makes no garbage.
+
 Exclusions are now one table, found when edits pause or every 10 s. Campaigns that have changed since are simply not sifted.
 
 ## Memory

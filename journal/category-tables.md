@@ -26,7 +26,7 @@ The mappings also send `IAB11-3` to the place "United States", and such links to
 ## Bids on the 40 public sample requests
 
 One campaign at $50 with banner, video, audio and native creatives, on an exchange with no seat. The second figure is with `wseat` taken out of the requests,
-since it shuts us out of both that have an exchange's own codes.
+since it shuts us out of both that have an exchange's own codes. One of those, `rtb4free-bidswitch-banner-app`, still gets no bid, as the campaign has none of its sizes.
 
 | The campaign | `8187283` | Now |
 |---|---|---|
