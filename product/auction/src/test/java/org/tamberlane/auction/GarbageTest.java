@@ -40,7 +40,7 @@ class GarbageTest implements Buyer, Reservation {
                 .getBytes(UTF_8);
         var auctioneer = new Auctioneer(this, 1);
         var out = new JsonOutput();
-        long garbage = 0;
+        int madeGarbage = 0;
         int bids = 0;
         for (int i = -REQUESTS; i < REQUESTS; i++) {
             auctioneer.read(body, 0, body.length);
@@ -48,12 +48,13 @@ class GarbageTest implements Buyer, Reservation {
             bids += auctioneer.bid(market.index, market.exchange, market.now.toEpochMilli());
             out.clear();
             auctioneer.writeResponse(market.exchange, out);
-            garbage += i < 0 ? 0 : THREADS.getCurrentThreadAllocatedBytes() - before;
+            long bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
+            madeGarbage += i >= 0 && bytes > 0 ? 1 : 0;
         }
 
         assertThat(bids).isEqualTo(2 * REQUESTS);
-        // The least object has eight bytes. Compiling may make a few, once.
-        assertThat(garbage / REQUESTS).isLessThan(8);
+        // The JVM itself allocates on this thread once or twice, as when it has a method compiled.
+        assertThat(madeGarbage).isLessThan(REQUESTS / 100);
     }
 
     @Override
