@@ -24,6 +24,9 @@ final class BidThrottle {
     private static final double SETTLING_SECONDS = 20;
     private static final double RELEASE_PER_SECOND = 0.12;
 
+    /** Once nothing queues and nothing is pending. */
+    private static final double CALM_RELEASE_PER_SECOND = 0.3;
+
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
 
@@ -107,7 +110,7 @@ final class BidThrottle {
         // New wins go first, so pending ones get on only while no new ones queue.
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
-                ? -RELEASE_PER_SECOND
+                ? -(behind || anyPending || waitSeconds >= UNQUEUED_SECONDS ? RELEASE_PER_SECOND : CALM_RELEASE_PER_SECOND)
                 : (waitSeconds - aimedSeconds)
                         / STEP_SECONDS
                         / SETTLING_SECONDS
