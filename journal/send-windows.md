@@ -31,7 +31,7 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 | The flag lasts 30 entries, claims stay short while answers are slow, and a long wait lowers the share of bids faster | 2 of 80 | Retries passed for a flood of repeats, and lifted the throttle |
 | Repeats count as retries for 10 s after new wins got 503, and bids stay lower while spools wait | 2 of 60 | Spools hold a third as much at the end of the overload. But one seed in 700 of the other scenarios now kept too much money: see below |
 | **Claims are cut short only once the leader has said that it is behind,** and go less often first | 0 of 180, and then two fresh ones | At under 900 a second, brokers changed their way to a slow leader, and each batch was logged once for each way |
-| While it is behind, the leader knows a batch by its number alone | Those two pass | |
+| While it is behind, the leader knows a batch by its number alone | 1 of 40. Those two pass | See the last section |
 
 ## Wrong guesses
 
@@ -61,3 +61,10 @@ Short claims list fewer accounts and bound the rest by the largest that they lea
 lapsed money kept than that win needs. It returns within 5 s of the next full claims.
 
 With the ledger behind, a bidder that changes brokers may wait seconds for the money of a campaign that its new broker does not hold.
+
+## Left open
+
+`STARVED` seed 9 loses a permit as its spools drain: 40 bidders on a ledger of 1,069 notices a second, whose nodes read only 4,276 a second. Most spooled wins there are
+copies, which the leader leaves out, so its link is the narrowest place and its log is not behind. Windows grow, claims return to full length, votes wait seconds behind them, and brokers
+change their way and send everything again. No money is at stake. Real nodes check a notice in about 0.1 µs, so their links are far further from that limit than the model's.
+The cure is probably a link of their own for votes, or a flag for a slow link like the one for a slow log.

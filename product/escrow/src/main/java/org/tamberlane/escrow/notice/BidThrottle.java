@@ -110,7 +110,9 @@ final class BidThrottle {
         // New wins go first, so pending ones get on only while no new ones queue.
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
-                ? -(behind || anyPending || waitSeconds >= UNQUEUED_SECONDS ? RELEASE_PER_SECOND : CALM_RELEASE_PER_SECOND)
+                ? -(behind || anyPending || waitSeconds >= UNQUEUED_SECONDS
+                        ? RELEASE_PER_SECOND
+                        : CALM_RELEASE_PER_SECOND)
                 : (waitSeconds - aimedSeconds)
                         / STEP_SECONDS
                         / SETTLING_SECONDS

@@ -70,7 +70,8 @@ public final class ClaimRepeater {
 
     /** @param stampMillis the newest that has come from the ledger */
     public void tick(String peer, long stampMillis, boolean ledgerIsBehind, long nowNanos) {
-        boolean mayHaveLost = (!peer.equals(lastPeer) && !ledgerIsBehind) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
+        boolean mayHaveLost =
+                (!peer.equals(lastPeer) && !ledgerIsBehind) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
         lastPeer = peer;
         lastStampMillis = stampMillis;
         if (byTaker.isEmpty()) {
