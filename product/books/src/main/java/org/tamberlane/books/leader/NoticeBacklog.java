@@ -45,10 +45,10 @@ final class NoticeBacklog {
     /** How many other wins may go before the next forwarded ones. */
     private int winsFirst;
 
-    private final Lag newWinsLag = new Lag(10);
+    private final Lag newWinsLag = new Lag(50, 10);
 
     /** A spool comes all at once, so even a fast log takes a moment. */
-    private final Lag spoolsLag = new Lag(75);
+    private final Lag spoolsLag = new Lag(400, 75);
 
     NoticeBacklog(ShardState state) {
         this.state = state;
@@ -108,8 +108,8 @@ final class NoticeBacklog {
             entry.add(batch);
             taken += size;
         }
-        newWinsLag.count(!wins.isEmpty());
-        spoolsLag.count(!forwarded.isEmpty());
+        newWinsLag.count(wins.notices());
+        spoolsLag.count(forwarded.notices());
         return taken;
     }
 

@@ -38,6 +38,9 @@ public final class IdRun {
 
     private int lastLength;
 
+    /** How many of its first bytes are known to be a character each. */
+    private int lastPlain;
+
     /** An id's digits, spelled out by a reader or packed by a writer. */
     private byte[] digits = new byte[UUID_LENGTH];
 
@@ -51,6 +54,7 @@ public final class IdRun {
 
     void restart() {
         lastLength = 0;
+        lastPlain = 0;
     }
 
     public void write(WireWriter out, String id) {
@@ -68,8 +72,8 @@ public final class IdRun {
         }
         int same = Arrays.mismatch(id.bytes, id.from, id.to, last, 0, lastLength);
         int sameBytes = same < 0 ? lastLength : same;
-        int chars = 0;
-        int shared = 0;
+        int chars = Math.min(Math.min(sameBytes, lastPlain), MOST_SHARED);
+        int shared = chars;
         while (chars < MOST_SHARED
                 && shared < sameBytes
                 && endOfChar(shared) <= sameBytes
@@ -78,7 +82,7 @@ public final class IdRun {
             chars++;
         }
         out.number(SHARING + chars).number(id.length() - shared).raw(id.bytes, id.from + shared, id.to);
-        keep(0, id);
+        keep(shared, id.bytes, id.from + shared, id.to);
     }
 
     /** The id is valid until the next call. */
@@ -89,23 +93,27 @@ public final class IdRun {
             spell(id, form);
             return;
         }
-        int shared = 0;
-        for (int chars = 0; chars < form - SHARING; chars++) {
+        int shared = Math.min(Math.min(form - SHARING, lastPlain), MOST_SHARED);
+        for (int chars = shared; chars < form - SHARING; chars++) {
             if (chars == MOST_SHARED || shared == lastLength) {
                 throw new MalformedException("an id shares more than the last one has");
             }
             shared = endOfChar(shared);
         }
-        keep(shared, id);
+        keep(shared, id.bytes, id.from, id.to);
         id.set(last, 0, lastLength);
     }
 
-    private void keep(int shared, TextRange rest) {
-        lastLength = shared + rest.length();
+    private void keep(int shared, byte[] rest, int from, int to) {
+        lastLength = shared + to - from;
         if (lastLength > last.length) {
             last = Arrays.copyOf(last, lastLength);
         }
-        System.arraycopy(rest.bytes, rest.from, last, shared, rest.length());
+        System.arraycopy(rest, from, last, shared, to - from);
+        lastPlain = Math.min(lastPlain, shared);
+        while (lastPlain < lastLength && last[lastPlain] >= 0) {
+            lastPlain++;
+        }
     }
 
     private int endOfChar(int start) {

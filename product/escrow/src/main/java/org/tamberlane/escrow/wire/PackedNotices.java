@@ -58,8 +58,9 @@ public final class PackedNotices extends AbstractList<Notice> {
                 takenStampMillis = notice.takenStampMillis();
             }
             losses += notice.isLoss() ? 1 : 0;
-            textBytes += notice.textBytes();
-            textsFit &= notice.textBytes() <= MessageLimits.mostTextBytes(notice.isLoss())
+            int text = notice.textBytes();
+            textBytes += text;
+            textsFit &= text <= MessageLimits.mostTextBytes(notice.isLoss())
                     && notice.exchangeText().hasAtMost(MessageLimits.LONGEST_NAME);
             oldestStampMillis = Math.min(oldestStampMillis, notice.stampMillis());
         }
