@@ -136,3 +136,12 @@ our commands give up. It costs under one millicore.
 - An entry still costs a follower 8 wake-ups: two on the Raft thread, four in its sync, one in Ratis's pool and one to apply it. The pool's could go only by patching Ratis.
 - The compilers still take a quarter of a follower in `bench`, for code that runs once a second or first runs when a period closes.
 - Applying and pacing are now the largest parts.
+
+## Thresholds that were too low
+
+The launcher first scaled the compile thresholds by 0.02. The promise check then failed on a quiet machine: five replicas with uncompiled books took 100 s to replay a five-minute log, where 90 s is allowed, and
+`OverloadFaultsTest` did not recover in its minute. We blamed the flat rows, which had moved work out of libraries and into the packages that those tests leave uncompiled. That was wrong: with the compiler
+kept from them, both builds replayed the same simulator logs in 2.1 s.
+
+The factor also scales how often interpreted code calls into the JVM to ask for a compilation. The same replay took 2.5 s with no factor, 2.1 s at 0.25, 2.5–2.7 s at 0.1 and 6.3–7.9 s at 0.02. Every
+node pays that while it starts, so the factor is now 0.1. The figures above were taken at 0.02.
