@@ -13,6 +13,7 @@ record Release(Path home) {
     /** The last release, from which a fleet must roll to this build. */
     static final String COMMIT = "8187283";
 
+    static final String VERSION = "0.2.0-SNAPSHOT";
     static final int FORMAT = 4;
 
     /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import javax.xml.xpath.XPathFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.audit.Audit;
@@ -47,6 +48,7 @@ import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
+import org.xml.sax.InputSource;
 
 /** Rolls a fleet under load, in no particular order: from the last {@link Release}, and to a {@link NextVersion}. */
 class RollingRestartTest {
@@ -92,6 +94,20 @@ class RollingRestartTest {
             cluster.nodes().down();
             assertReplicasStoredTheSame(cluster.nodes(), "");
         }
+    }
+
+    /** Archives of one version unpack to one folder, and the upgrade would overwrite the release to go back to. */
+    @Test
+    void thisBuildHasAVersionOfItsOwn() throws Exception {
+        assertThat(versionOf(Path.of("../.."))).isNotBlank().isNotEqualTo(Release.VERSION);
+    }
+
+    private static String versionOf(Path checkout) throws Exception {
+        return XPathFactory.newInstance()
+                .newXPath()
+                .evaluate(
+                        "/*/*[local-name()='version']",
+                        new InputSource(checkout.resolve("pom.xml").toString()));
     }
 
     @Test
