@@ -32,7 +32,7 @@ CPU-second, where the goal assumed 132,000. At the best rate on one machine, 38,
 
 **Answers per CPU-second are down 8.6%.** Brokers now poll every replica for permits, and bidders check more of each request against lists.
 The figures below, and those at full size, are of earlier commits and do not include that cost. The median is above the floor's 0.4 ms because a busy bidder thread
-serves its sockets [once a millisecond](../docs/bidder.md#busy-threads).
+serves its sockets [once a millisecond](../docs/bidder.md#turns-and-threads).
 
 ### Targets
 

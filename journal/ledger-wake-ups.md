@@ -129,7 +129,7 @@ going by a run with eight brokers.
 | Frozen | 0.02 s | 0.01 s | 0.9 s | 1.2 s |
 
 It no longer saves bids. It stays because edits wait as long as wins do, and Ratis's own time-out would take a cut's confirmation close to the 3 s after which
-our commands give up. It costs under one millicore.
+our commands warn that it is unconfirmed. It costs under one millicore.
 
 ## What is left
 

@@ -43,7 +43,7 @@ HAProxy can do both in its configuration. A check that runs every 3 ms moves a v
 with that, so after a pause it lags for about half as long again while the backlog is read. Setting it straight to the clock would be wrong, as the check may run before the sockets are read.
 The bidder returns each bid's deadline on the balancer's clock, and HAProxy turns a late one into 204. The first version passed every late bid, because `res.hdr_val` reads only 32 bits.
 
-Stock nginx has no timers or comparisons to do this with, and for a round its pauses stood among the known failures. We looked again for a way without a module. `$msec` is read after the pause,
+Stock nginx has no timers or comparisons to do this with, and for one release its pauses stood among the known failures. We looked again for a way without a module. `$msec` is read after the pause,
 `$tcpinfo_*` leaves out the time of the last data, and a gap between one worker's stamps looks the same whether it was paused or idle. A `map` can compare two numbers with a regular expression, but
 nothing can then change the status. So the file now needs the Lua module, and does as HAProxy's does. Debian's njs is 0.7.9, which has no periodic timer. `LoadBalancerTest` pauses both programs.
 

@@ -16,7 +16,7 @@ A console that was opened at an address outside the fleet file, such as `localho
 |---|---|
 | Send the file to the next node too | The frozen node would apply it when it woke, over any later edit. A slow check of a large file would also start the same work on every node |
 | Give each batch a key made from the call's | Two nodes plan against different states, so their batches differ. A key would then either miss the repeat or skip rows that were never stored |
-| A key for each row | The books remember 100,000 keys, and a file has up to 500,000 rows |
+| A key for each row | The books then remembered 100,000 keys, and a file has up to 500,000 rows |
 | **Find a node that is awake, with a harmless read** | Chosen. It costs one round trip, and the frozen node never gets the file |
 
 A node that freezes in the middle of an import still finishes it when it wakes. The command says that nothing is confirmed, and rows that carry a `version` can't undo a later edit.
