@@ -53,10 +53,10 @@ bidders:
   bid_port: 9103
   http_port: 9003
 
-# An exchange posts to /bid/NAME?key=KEY.
 # Your id in the IAB's Global Vendor List. Without it, no segments are used where the GDPR applies.
 # tcf_vendor_id: 1234
 
+# An exchange posts to /bid/NAME?key=KEY.
 exchanges:
   - name: default
     key_files: [secrets/exchange-default]
