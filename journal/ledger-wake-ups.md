@@ -11,7 +11,7 @@
 | `web` | Each request, or in turns of 10 ms while 32 calls are under way |
 
 A broker has one thread, which takes turns of 25 ms. It asks for votes every 250 ms while all are for a full permit, and otherwise every 150 ms.
-The packages on these paths are compiled at a fiftieth of the JVM's usual thresholds.
+The packages on these paths are compiled at a tenth of the JVM's usual thresholds. The figures below were taken at a fiftieth, which proved [too low](#thresholds-that-were-too-low).
 
 ## The problem, and the bound
 
