@@ -41,7 +41,7 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
   two thirds as long, the delay is the disk's. Among eight brokers it gave false answers.
 - **That growth should be capped by what was under way.** With a round trip of 5 ms only one entry is ever in flight, so the leader's window never grew. The old first size had hidden that.
 - **That a sender can tell from its own slow answers when to cut its claims short.** Answers are slow after any outage, and under loss. Claims of four accounts and no names then
-  kept money for wins that were on record already, in one case for 172 s. Only the random scenarios found it. Short claims now need the leader's word.
+  kept money for wins that were on record already, in one case for 172 s. Only the random scenarios found it. Short claims now need the leader's word, and it gives that only with 50 new wins or 400 spooled ones left waiting, since a slow disk leaves fewer.
 - **That a batch of nothing but repeats must log one of them,** to take its turn. It can be logged empty.
 
 ## On real processes
@@ -52,6 +52,11 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 |---|---|---|
 | Before bids stayed lower for spools | 0.84 s | Cuts took 0.32 s and nothing was written off. **The audit failed:** cut campaigns still held money after 50 s, probably for wins that were still in spools |
 | After | 0.71 s | Passed. Cuts took 0.50 s at worst, and nothing was written off |
+
+The test then failed on every run once the books were flat. Interpreted, their many small calls cost 450 µs a win, so the ledger committed 1,100 to 2,300 a second, and the load was 20 to 35 times that.
+The 3 s that the throttle took to act left 100,000 to 165,000 wins in spools, and full bidding then left those no room. A faster release did not help, nor did a longer wait in the log alone.
+Three changes together did: while the leader says that it is behind, a growing queue counts up to twelvefold and at once; the share stays under a fifth while spools are behind; and the three waits are 400, 600
+and 900 ms, where they were 250, 450 and 750, because the replicas had been applying for only half of the time. In one run spools then held about 30,000 wins, and all was well 24 s after the overload. We did not measure the three apart.
 
 ## What it costs
 
@@ -64,7 +69,7 @@ With the ledger behind, a bidder that changes brokers may wait seconds for the m
 
 ## Left open
 
-`STARVED` seed 9 loses a permit as its spools drain: 40 bidders on a ledger of 1,069 notices a second, whose nodes read only 4,276 a second. Most spooled wins there are
+About one `STARVED` seed in 50 fails, by a lost permit or by committing 82 to 87% of capacity. Seed 9 is the usual one: 40 bidders on a ledger of 1,069 notices a second, whose nodes read only 4,276 a second. Where we traced it, it lost a permit as its spools drained. Most spooled wins there are
 copies, which the leader leaves out, so its link is the narrowest place and its log is not behind. Windows grow, claims return to full length, votes wait seconds behind them, and brokers
 change their way and send everything again. No money is at stake. Real nodes check a notice in about 0.1 µs, so their links are far further from that limit than the model's.
 The cure is probably a link of their own for votes, or a flag for a slow link like the one for a slow log.
