@@ -53,7 +53,7 @@ Each row keeps those above it. The first rows ran 12 to 16 seeds, and the later 
 | Before bids stayed lower for spools | 0.84 s | Cuts took 0.32 s and nothing was written off. **The audit failed:** cut campaigns still held money after 50 s, probably for wins that were still in spools |
 | After | 0.71 s | Passed. Cuts took 0.50 s at worst, and nothing was written off |
 
-The test then failed on every run once the books were flat. Interpreted, their many small calls cost 450 µs a win, so the ledger committed 1,100 to 2,300 a second, and the load was 20 to 35 times that.
+The test then failed on every run. We blamed the flat books' many small calls, but a lowered compile threshold in the launcher had made interpreted code three times as slow. A win cost 450 µs, so the ledger committed 1,100 to 2,300 a second, and the load was 20 to 35 times that.
 The 3 s that the throttle took to act left 100,000 to 165,000 wins in spools, and full bidding then left those no room. A faster release did not help, nor did a longer wait in the log alone.
 Three changes together did: while the leader says that it is behind, a growing queue counts up to twelvefold and at once; the share stays under a fifth while spools are behind; and the three waits are 400, 600
 and 900 ms, where they were 250, 450 and 750, because the replicas had been applying for only half of the time. In one run spools then held about 30,000 wins, and all was well 24 s after the overload. We did not measure the three apart.
