@@ -118,8 +118,10 @@ final class Connection implements Responder {
         unheard = ended || socket.hasOutputEnded();
         behind = waiting > 0;
         last = isLast;
-        if (!unheard) {
-            cutAtNanos = worker.sockets.clock.emptyAtNanos() + worker.idleNanos;
+        // A worker that has just woken has an old date, which must not shorten the time.
+        long idleAtNanos = worker.sockets.clock.emptyAtNanos() + worker.idleNanos;
+        if (!unheard && idleAtNanos - cutAtNanos > 0) {
+            cutAtNanos = idleAtNanos;
         }
         ended |= isLast;
     }

@@ -16,6 +16,8 @@ import org.tamberlane.http.socket.ClientSocket;
 
 /** An HTTP/1.1 server for answers that have deadlines. One thread accepts, others do any TLS handshakes, and workers serve the requests. */
 public final class HttpListener implements AutoCloseable {
+    private static final int OWN_FILES = 256;
+
     public static final int MAX_CONNECTIONS = 50_000;
 
     private final Acceptor acceptor;
@@ -29,11 +31,10 @@ public final class HttpListener implements AutoCloseable {
     private boolean closed;
 
     private HttpListener(ListenerSettings settings, Function<Answers, RequestHandler> handlers) throws IOException {
-        // The rest of the process's files are for its status port, its links and its spool.
         acceptor = new Acceptor(
                 settings.address(),
                 settings.tls(),
-                () -> Math.clamp(Libc.fileLimit() / 4 * 3, 1, settings.maxConnections()),
+                () -> Math.clamp(shareOf(Libc.fileLimit()), 1, settings.maxConnections()),
                 this::place);
         Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
         balance = new Balance(settings.threads(), System.nanoTime());
@@ -53,6 +54,11 @@ public final class HttpListener implements AutoCloseable {
             throws IOException {
         return new HttpListener(settings, handlers);
     }
+
+    /** The rest of the process's files are for its jars, its status port, its links and its spool. */
+    private static long shareOf(long fileLimit) {
+ return Math.max((fileLimit - OWN_FILES) / 4 * 3, fileLimit / 8);
+}
 
     private void place(ClientSocket accepted) {
         if (handshakeLoops.isEmpty()) {

@@ -3,6 +3,7 @@ package org.tamberlane.http;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
+import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +74,11 @@ final class Worker {
     /** This turn has left bytes in a socket, or has taken one over, so the next must not wait. */
     private boolean unread;
 
+    /** How many files this turn's poll found, and the first that it has yet to read. */
+    private int ready;
+
+    private int nextReady;
+
     private boolean stopping;
     private boolean draining;
 
@@ -93,6 +99,10 @@ final class Worker {
                 turn();
             } catch (RuntimeException e) {
                 LOG.error("Failed to serve a round of connections, which are cut", e);
+                // No later poll would tell of the bytes that wait in these, so they could not be dated.
+                while (nextReady < ready) {
+                    Optional.ofNullable(readyConnection(nextReady++)).ifPresent(round::add);
+                }
                 round.forEach(each -> each.socket.cut());
                 round.clear();
             }
@@ -101,7 +111,8 @@ final class Worker {
     }
 
     private void turn() {
-        int ready = poll();
+        ready = poll();
+        nextReady = 0;
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
         unread = false;
@@ -111,9 +122,9 @@ final class Worker {
             receive(setAside);
             finishRound();
         }
-        for (int i = 0; i < ready; i++) {
-            int fd = sockets.poller.file(i);
-            Connection connection = fd >= 0 && fd < byFd.length ? byFd[fd] : null;
+        while (nextReady < ready) {
+            int i = nextReady++;
+            Connection connection = readyConnection(i);
             if (connection != null) {
                 if (sockets.poller.hasEnded(i)) {
                     connection.socket.expectEnd();
@@ -124,8 +135,13 @@ final class Worker {
         finishRound();
         sendDeferred(rations.answers());
         doChores(startNanos);
-        rest(startNanos, Math.max(0, ready));
+        rest(startNanos);
     }
+
+    private @Nullable Connection readyConnection(int index) {
+ int fd = sockets.poller.file(index);
+ return fd >= 0 && fd < byFd.length ? byFd[fd] : null;
+}
 
     /** Returns how many files are ready. With nothing to do it waits, but only for a tick, since the polls date the requests. */
     private int poll() {
@@ -133,10 +149,10 @@ final class Worker {
         if (acceptor != null) {
             acceptor.look(nowNanos);
         }
-        int ready = sockets.poller.poll(0);
-        sockets.clock.polled(nowNanos, ready);
-        if (ready != 0 || hasWorkLeft() || places.hasAnswers()) {
-            return ready;
+        int found = sockets.poller.poll(0);
+        sockets.clock.polled(nowNanos, found);
+        if (found != 0 || hasWorkLeft() || places.hasAnswers()) {
+            return found;
         }
         if (acceptor != null || connectionCount.get() > 0) {
             return sockets.poller.poll(Gathering.TICK_MILLIS);
@@ -163,7 +179,7 @@ final class Worker {
         }
     }
 
-    private void rest(long startNanos, int ready) {
+    private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
         Balance.Move move = busy.endTurn(startNanos, nowNanos, rations.requests());
         if (move != null && !draining && connectionCount.get() > 0) {
@@ -173,7 +189,7 @@ final class Worker {
             gathering.skipNap(startNanos);
         } else {
             LockSupport.parkNanos(
-                    gathering.endTurn(startNanos, nowNanos, ready, rations.requests(), connectionCount.get()));
+                    gathering.endTurn(startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get()));
         }
     }
 

@@ -16,11 +16,13 @@ public final class Request {
 
     public static final long NOT_STAMPED = Long.MIN_VALUE;
 
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
     private final RequestHead head;
     private final int maxBodyBytes;
     private final Gunzip gunzip;
-    private byte[] bytes = {};
-    private ByteBuffer view = ByteBuffer.wrap(bytes);
+    private byte[] bytes = NOTHING.array();
+    private ByteBuffer view = NOTHING;
     private int start;
     private int bodyStart;
     private int bodyEnd;
@@ -37,6 +39,12 @@ public final class Request {
         this.bodyStart = bodyStart;
         this.bodyEnd = bodyEnd;
     }
+
+    /** Lets go of its array, which would otherwise be held beyond the limit on unfinished requests. */
+    void forget() {
+ bytes = NOTHING.array();
+ view = NOTHING;
+}
 
     /** The same request, in memory of its own. */
     public Request copy() {

@@ -133,7 +133,10 @@ public final class RequestReader {
             cursor = bodyStart = bodyEnd = 0;
         }
         if (start == end) {
-            kept = NONE;
+            if (kept != NONE) {
+ bytes = kept = NONE;
+ request.forget();
+}
             return;
         }
         if (expecting.compareTo(Expecting.BODY) > 0 && cursor > bodyEnd && expecting != Expecting.NOTHING) {
@@ -159,6 +162,7 @@ public final class RequestReader {
         byte[] own = new byte[capacity + PADDING_BYTES];
         System.arraycopy(bytes, start, own, 0, end - start);
         bytes = kept = own;
+        request.forget();
         end -= start;
         start = 0;
     }

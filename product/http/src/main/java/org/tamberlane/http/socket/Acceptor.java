@@ -23,6 +23,9 @@ public final class Acceptor {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** How long a stop waits for files with which to accept the connections that are queued. */
+    private static final long LAST_TRIES_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int ECONNABORTED = 103;
 
     private final ListeningSocket listener;
@@ -81,7 +84,8 @@ public final class Acceptor {
         }
         // Closing would reset the connections in the queue, which may hold wins.
         listener.ignoreNewConnections();
-        while (acceptOne()) {}
+        long untilNanos = System.nanoTime() + LAST_TRIES_NANOS;
+        while (acceptOne() || (!listener.isQueueEmpty() && System.nanoTime() - untilNanos < 0)) {}
         Libc.close(fd());
         sockets.close();
     }

@@ -3,6 +3,7 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -58,6 +59,24 @@ class RequestReaderTest {
         assertThat(FramingOracle.ours(bytes(lines.replace("|", "\r\n")), () -> 7)
                         .refusal())
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void aRequestThatCameInPiecesIsLetGoOnceItIsPassed() throws RefusedException {
+        var reader = new RequestReader(4096, new Gunzip());
+        byte[] whole = bytes("POST / HTTP/1.1\r\nContent-Length: 3000\r\n\r\n" + "x".repeat(3000));
+        byte[] input = Arrays.copyOf(whole, whole.length + RequestReader.PADDING_BYTES);
+        reader.feed(input, 0, 100);
+        assertThat(reader.peek()).isNull();
+        reader.keepRest();
+        reader.feed(input, 100, whole.length);
+        Request request = reader.peek();
+        assertThat(request.bytes()).hasSizeGreaterThan(3000);
+
+        reader.advance();
+        reader.keepRest();
+
+        assertThat(request.bytes().length).isEqualTo(reader.heldBytes()).isZero();
     }
 
     @Test
