@@ -125,6 +125,7 @@ Where the last column names a later entry, read that one first.
 | [campaign-edits](campaign-edits.md) | Edits that are checked outside the state machine and merged inside it | |
 | [cost-of-edits](cost-of-edits.md) | What an edit costs the ledger and the bidders | |
 | [unconfirmed-cuts](unconfirmed-cuts.md) | A cut that is sent to a frozen node | |
+| [admin-plain-http](admin-plain-http.md) | Admin tokens in clear | |
 | [admin-speed](admin-speed.md) | Faster imports and exports | |
 | [admin-limits](admin-limits.md) | Bounding each kind of call | |
 | [spreadsheets](spreadsheets.md) | Reading what spreadsheets save | |

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +42,7 @@ class GarbageTest implements Buyer, Reservation {
                 .getBytes(UTF_8);
         var auctioneer = new Auctioneer(this, 1);
         var out = new JsonOutput();
-        int madeGarbage = 0;
+        LongList garbage = new LongArrayList();
         int bids = 0;
         for (int i = -REQUESTS; i < REQUESTS; i++) {
             auctioneer.read(body, 0, body.length);
@@ -49,12 +51,19 @@ class GarbageTest implements Buyer, Reservation {
             out.clear();
             auctioneer.writeResponse(market.exchange, out);
             long bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
-            madeGarbage += i >= 0 && bytes > 0 ? 1 : 0;
+            if (i >= 0 && bytes > 0) {
+                garbage.add(bytes);
+            }
         }
 
         assertThat(bids).isEqualTo(2 * REQUESTS);
         // The JVM itself allocates on this thread once or twice, as when it has a method compiled.
-        assertThat(madeGarbage).isLessThan(REQUESTS / 100);
+        assertThat(garbage.size()).isLessThan(REQUESTS / 100);
+        assertThat(garbage.longStream()
+                        .sorted()
+                        .limit(Math.max(0, garbage.size() - 2))
+                        .sum())
+                .isLessThan(8L * REQUESTS);
     }
 
     @Override

@@ -111,7 +111,9 @@ final class BrokerService implements Service {
                 .filter(shard -> !now.get(shard).takesBidders())
                 .boxed()
                 .toList();
-        return shards.isEmpty() ? Optional.empty() : Optional.of("no permit from the ledger for shards " + shards);
+        return shards.isEmpty()
+                ? Optional.empty()
+                : Optional.of("no permit from the ledger, or not yet every campaign, for shards " + shards);
     }
 
     private void gaugeByShard(String name, String help, Predicate<Broker.ShardStatus> isSet) {

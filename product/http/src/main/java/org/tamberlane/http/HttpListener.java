@@ -57,8 +57,8 @@ public final class HttpListener implements AutoCloseable {
 
     /** The rest of the process's files are for its jars, its status port, its links and its spool. */
     private static long shareOf(long fileLimit) {
- return Math.max((fileLimit - OWN_FILES) / 4 * 3, fileLimit / 8);
-}
+        return Math.max((fileLimit - OWN_FILES) / 4 * 3, fileLimit / 8);
+    }
 
     private void place(ClientSocket accepted) {
         if (handshakeLoops.isEmpty()) {

@@ -3,12 +3,12 @@ package org.tamberlane.http;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
-import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -139,9 +139,9 @@ final class Worker {
     }
 
     private @Nullable Connection readyConnection(int index) {
- int fd = sockets.poller.file(index);
- return fd >= 0 && fd < byFd.length ? byFd[fd] : null;
-}
+        int fd = sockets.poller.file(index);
+        return fd >= 0 && fd < byFd.length ? byFd[fd] : null;
+    }
 
     /** Returns how many files are ready. With nothing to do it waits, but only for a tick, since the polls date the requests. */
     private int poll() {
@@ -188,8 +188,8 @@ final class Worker {
         if (unread || stopping || hasWorkLeft()) {
             gathering.skipNap(startNanos);
         } else {
-            LockSupport.parkNanos(
-                    gathering.endTurn(startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get()));
+            LockSupport.parkNanos(gathering.endTurn(
+                    startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get()));
         }
     }
 

@@ -39,6 +39,8 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options;
 
+    // It spares a fleet the certificate for its admin API, and is off because tokens then cross the network in clear.
+    // Turn it on only behind a TLS proxy or on a network that you trust. See journal/admin-plain-http.md.
     @Option(
             names = "--admin-plain-http",
             description =

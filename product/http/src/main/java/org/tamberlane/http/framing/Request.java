@@ -42,9 +42,9 @@ public final class Request {
 
     /** Lets go of its array, which would otherwise be held beyond the limit on unfinished requests. */
     void forget() {
- bytes = NOTHING.array();
- view = NOTHING;
-}
+        bytes = NOTHING.array();
+        view = NOTHING;
+    }
 
     /** The same request, in memory of its own. */
     public Request copy() {

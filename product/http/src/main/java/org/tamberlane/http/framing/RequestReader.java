@@ -134,9 +134,9 @@ public final class RequestReader {
         }
         if (start == end) {
             if (kept != NONE) {
- bytes = kept = NONE;
- request.forget();
-}
+                bytes = kept = NONE;
+                request.forget();
+            }
             return;
         }
         if (expecting.compareTo(Expecting.BODY) > 0 && cursor > bodyEnd && expecting != Expecting.NOTHING) {
