@@ -73,3 +73,12 @@ About one `STARVED` seed in 50 fails, by a lost permit or by committing 82 to 87
 copies, which the leader leaves out, so its link is the narrowest place and its log is not behind. Windows grow, claims return to full length, votes wait seconds behind them, and brokers
 change their way and send everything again. No money is at stake. Real nodes check a notice in about 0.1 µs, so their links are far further from that limit than the model's.
 The cure is probably a link of their own for votes, or a flag for a slow link like the one for a slow log.
+
+**Short claims can keep money that no waiting win could claim,** which breaks promise 4. On d0b02d8f, `FAULTS` seeds 830170331864 and 830170890207 each leave money in a lease 37 s after it expired.
+In both, bidders cut their claims to eight accounts. Such claims lose two things:
+
+- **The lease.** The bitmap names campaigns, so its bound holds in every account of such a campaign, under any lease. In the second seed, lease 11 kept 6,295,075 of a campaign, which is exactly one claim's bound, and no waiting win could claim any of it.
+- **The bids' names,** so the leader cannot leave out the wins that are on record. The first seed passes if short claims always name their bids, and the second does not. The first also passes if they list every account, which changes their timing too, so we have not told the two causes apart there.
+
+Both seeds pass if claims list and name up to 1,000, at the short claims' pace. But then 5 of `STARVED` seeds 0 to 11 fail, where 1 did: four more commit only 66 to 89% of capacity. So we did not keep that.
+A higher floor than eight would only hide the fault from small fleets. The cure is probably a bitmap and a bound for each lease, which changes the format, and a way to leave out wins on record that does not send their names with every claim. Neither was tried.
