@@ -24,6 +24,11 @@ At first a late price took whatever money was free. The check of the promises ho
 
 Claims name an account and no bid, so both the account and the kept money honour one in full. A backlog can thus hold up to twice what it claims.
 
+A zero that is forwarded after its day is final stands on the current day, and its price is written off there, as it would be had it come first.
+Seeds 830170470447 and 830170911672 of `d0b02d8f` failed because the simulator expected the free money of the final day to pay. That check was wrong, but tracing it
+showed a fault: the books paid such a price from the current day's budget when that had room. The check now demands that such a win is charged nothing,
+which the old books fail on the second seed.
+
 ## What is remembered
 
 An exchange may send every win unpriced first, or at zero. Those two states follow from the token, so each is a bit in a bitmap. Any other takes about 75 bytes by our estimate:

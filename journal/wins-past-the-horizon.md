@@ -31,6 +31,10 @@ only after one that outlasted the horizon. We have not timed it at full size.
 - A batch waits while the search runs. Forwarded batches are therefore never merged with live ones.
 - Each row now has the ledger time at which it was recorded. Wall times can be wrong, and a row's own stamp gives no lower bound, so nothing else says where a search may start.
 
+A batch stops at the first win that lacks a finding, and gets no receipts. In seed 830170292371 of `d0b02d8f` such a batch held a zero, and a later batch of the same entry
+recorded that bid at its price. The books were right, but the simulator matched rows to unanswered notices by bid alone, and held the row to the zero.
+It now also matches the notice's time and, for a first row, its kind. A row that no notice accounts for still fails the run.
+
 ## A livelock
 
 At first the leader dropped a batch to search, and logged it when the bidder repeated it. By then another of its wins had crossed the horizon, so it was

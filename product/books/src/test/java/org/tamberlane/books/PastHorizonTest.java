@@ -67,6 +67,18 @@ class PastHorizonTest {
     }
 
     @Test
+    void thePriceOfAZeroWhoseDayWasFinalIsWrittenOffTodayToo() {
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(TWO_HOURS);
+
+        forward(new Notice(
+                Notice.Kind.WIN_WITHOUT_MULTIPLIER, first, 0, 0, spooled(first).custody()));
+        forward(spooled(first));
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
+    }
+
+    @Test
     void aSpooledPriceStillCorrectsAnUnpricedWin() {
         story.notify(new Notice(Notice.Kind.UNPRICED_WIN, first, DOLLAR, 0));
         story.pass(TWO_HOURS);

@@ -54,12 +54,19 @@ final class WinChecks {
     /** Takes a batch that got no receipts, and so will be sent again. Some of its wins may have been recorded. */
     void leftUnanswered(List<Notice> notices, Deque<WinRow> rows) {
         for (Notice notice : notices) {
-            if (!rows.isEmpty() && rows.getFirst().bid().equals(notice.bid())) {
+            if (!rows.isEmpty() && isWrittenBy(rows.getFirst(), notice)) {
                 SentBid sent = bids.get(notice.bid());
                 saved(sent, notice, rows);
                 sent.updateRisk();
             }
         }
+    }
+
+    /** A batch may stop before this notice, and a later batch of the entry may record the same bid from another. */
+    private static boolean isWrittenBy(WinRow row, Notice notice) {
+        return row.bid().equals(notice.bid())
+                && row.notice().timeMillis() == notice.timeMillis()
+                && (row.isCorrection() || row.notice().kind() == notice.kind());
     }
 
     private void refused(SentBid sent) {
@@ -135,14 +142,18 @@ final class WinChecks {
         // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
         boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
+        // A win whose own day was final stands on a later one, whose budget must not pay for it.
+        boolean onItsDay = before.day() == sent.bid.day();
         if ((cost != before.costNanoUsd() && !reprices)
                 || (charged != price && !(mayFallShort && fallsShort))
+                || row.recorded().day() != before.day()
+                || (!onItsDay && charged != 0)
                 || cost - row.recorded().aboveBidNanoUsd() != price
                 || cost != row.recorded().costNanoUsd()
                 || charged != row.recorded().chargedNanoUsd()) {
             throw new Violation("the win of %s was corrected from %s to %s", sent.bid.id(), before, row.recorded());
         }
-        if (fallsShort && sent.isChargedInFull() && sent.campaign.surelyFreeNanoUsd(sent.day) >= price) {
+        if (onItsDay && fallsShort && sent.isChargedInFull() && sent.campaign.surelyFreeNanoUsd(sent.day) >= price) {
             throw new Violation("the late price of %s was written off, though free money covered it", sent.bid.id());
         }
         tally.add(Figure.CORRECTIONS, 1);

@@ -68,7 +68,7 @@ final class Charges {
     /**
      * Takes a further notice of a win. The first readable price or multiplier replaces a missing one. A notice that was
      * taken in time is paid from the bid's own money, even if a late repeat has overtaken it. What a late one adds is
-     * paid from free money if that covers it all, or else written off.
+     * paid from the free money of the bid's day if that covers it all, or else written off.
      *
      * @param keptBefore whether what the bid reserved beyond its charge has been kept for it
      */
@@ -100,7 +100,10 @@ final class Charges {
                 keeps = true;
             }
         }
-        if (price > paid && before.uncoveredNanoUsd() == 0 && price - paid <= book.uncommittedNanoUsd(day)) {
+        if (price > paid
+                && ofItsDay
+                && before.uncoveredNanoUsd() == 0
+                && price - paid <= book.uncommittedNanoUsd(day)) {
             book.move(day, price - paid, 0);
             paid = price;
         }
