@@ -53,3 +53,45 @@ Flow control bounds the notices and not the leases, so it can't help once the le
 
 `FreezeFaultsTest` once timed a cut at 3.2 s. A new leader had stood after 0.6 s, yet the cut was acknowledged only 0.35 s after the old one woke, so it had gone to the frozen node. The test picks a node that answers a ping,
 and `kill -STOP` returns before a process has stopped: in a trial on a busy processor, 54 of 150 servers answered after it. The test now waits until every thread has stopped. No limit changed, and a second reader checked the record and the change.
+
+## The same runs on the new loop
+
+These are single runs of d0b02d8f, on machines in four sites with real round trips between them.
+
+### Getting a million requests a second out of the generators
+
+| Tried | What happened |
+|---|---|
+| 2-vCPU machines | Too small: the tunnel and the program compete for the same two processors |
+| 256 connections to a bidder | A pair stopped at about 24,000 requests a second with processors idle. A connection carries one request at a time, and a light turn takes 10 ms, so the connections were the limit |
+| 1,024 connections, 4-vCPU machines | 1.013 M a second from 36 pairs, which is the run below. We did not reach 1.2 M |
+
+The second row matters to users too: napping saves wake-ups, and an exchange pays for it in connections.
+
+### A control for lateness
+
+Last time we could only guess that the network made bids late. This time the floor server, which does nothing, ran on the same machines under the same plan.
+
+| | Bidder | Floor |
+|---|---|---|
+| Late at the generators after the loss, worst 10 s | 3.7% | 3.2–5.7% |
+| Late in the first, cold 10 s | 15% | 10% |
+
+Inside the bidders' machines the slowest captured bid took 57.6 ms. So the lateness is most likely the network's. The audit still failed, rightly: 109,071 of 51.7 M bids reached a generator late.
+
+It also timed one of four cuts at 2.3 s from its sending. That includes opening a connection across sites, but we lost the run's events before tracing it, so it stands as a known failure.
+The survivors shed at most 0.042%, where they had shed 4.9% and 19%. All 2,802,639 wins were charged exactly, and the lost region's money was back after 321 s.
+
+### Many bidders
+
+592 bidders settled in 53 s, where 600 had taken two minutes, with 2.2 leases each. The goal was 10 s and 1.1.
+
+### A wrong guess about the tail
+
+An edit of every campaign takes the p99 to 89–112 ms. We suspected the collector's pauses, and ZGC was no better.
+
+### The promise check on a fresh seed
+
+Seed 771930214 failed `spools` on 8 processors. That scenario runs the ledger uncompiled under a flood of wins. Followers took a slow leader for a lost one about every 7 s, so only 156,630 of the 200,000 bids that the
+scenario needs came in its 40 s, and it stopped. 49 wins that had only ever got a 503 were not on record at that point, and were probably still spooled. We did not rerun it or change it. The likely fix is in
+the product: votes and heartbeats should not wait behind notices.
