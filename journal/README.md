@@ -153,4 +153,5 @@ Where the last column names a later entry, read that one first.
 | [floor-and-wire](floor-and-wire.md) | The C floor, and measuring over HTTPS and gzip | |
 | [full-size-runs](full-size-runs.md) | What each step up to full size broke | |
 | [failover-at-full-size](failover-at-full-size.md) | A lost region, many bidders and too many wins, on separate machines | |
+| [figures-at-8187283](figures-at-8187283.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
 | [figures-up-to-346d2d1](figures-up-to-346d2d1.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
