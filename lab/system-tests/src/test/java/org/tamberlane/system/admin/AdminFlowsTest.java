@@ -38,7 +38,7 @@ class AdminFlowsTest {
         try (var started = TestCluster.up(
                 "admin-flows", TestCluster.spec().regions(1).rtt("0").shards(2).exchanges(NewExchange.settings(dir)))) {
             cluster = started;
-            assertThat(importFile(CAMPAIGN).text()).isEqualTo("1 created, 0 updated, 0 unchanged.\n");
+            assertThat(outcome(importFile(CAMPAIGN).text())).isEqualTo("1 created, 0 updated, 0 unchanged.\n");
             editInASpreadsheet();
             financeSeesEachWinOnce();
             theFunnelAndTheFleetShowWhatHappened();
@@ -59,7 +59,7 @@ class AdminFlowsTest {
         TestCluster.Output invalid = importFile(edited.replace("asap", "fast"));
         assertThat(invalid.exitCode()).isEqualTo(1);
         assertThat(invalid.text()).contains("row 3 (sale), column pacing: pacing must be one of even, asap");
-        assertThat(importFile(edited).text()).isEqualTo("0 created, 1 updated, 0 unchanged.\n");
+        assertThat(outcome(importFile(edited).text())).isEqualTo("0 created, 1 updated, 0 unchanged.\n");
 
         TestCluster.Output stale = importFile(monday);
         assertThat(stale.exitCode()).isEqualTo(1);
@@ -75,7 +75,7 @@ class AdminFlowsTest {
         assertThat(unconfirmed.exitCode()).isEqualTo(1);
         assertThat(unconfirmed.text())
                 .contains("row 2 (sale), column bid_cpm: bid_cpm rises from 2.50 to 250.00", "--yes");
-        assertThat(importFile(slip, "--yes").text()).isEqualTo("0 created, 1 updated, 0 unchanged.\n");
+        assertThat(outcome(importFile(slip, "--yes").text())).isEqualTo("0 created, 1 updated, 0 unchanged.\n");
         assertThat(importFile(slip.replace("250", "2.50")).exitCode()).isZero();
     }
 
@@ -133,7 +133,8 @@ class AdminFlowsTest {
                 PATIENCE,
                 () -> bid("final-losses").isPresent());
         Http.win(beforeStop, "1");
-        assertThat(cluster.succeed("bidding", "start", "--exchange", "default")).isEqualTo("Bidding is on.\n");
+        assertThat(outcome(cluster.succeed("bidding", "start", "--exchange", "default")))
+                .isEqualTo("Bidding is on.\n");
         awaitBid();
     }
 
@@ -178,6 +179,13 @@ class AdminFlowsTest {
         return lines.stream()
                 .map(line -> new BigDecimal(line.get(column).asText()))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /** On a busy machine a command also says, on standard error, that it is still waiting. */
+    private static String outcome(String output) {
+        return output.replaceFirst(
+                "The (import|switch) is not confirmed yet, so bidding may be going on as before\\. Still waiting\\.\n",
+                "");
     }
 
     private TestCluster.Output importFile(String content, String... options) throws Exception {
