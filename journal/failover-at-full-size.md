@@ -95,3 +95,19 @@ An edit of every campaign takes the p99 to 89–112 ms. We suspected the collect
 Seed 771930214 failed `spools` on 8 processors. That scenario runs the ledger uncompiled under a flood of wins. Followers took a slow leader for a lost one about every 7 s, so only 156,630 of the 200,000 bids that the
 scenario needs came in its 40 s, and it stopped. 49 wins that had only ever got a 503 were not on record at that point, and were probably still spooled. We did not rerun it or change it. The likely fix is in
 the product: votes and heartbeats should not wait behind notices.
+
+On d4e7d079 seed 121320827 failed there in the same way, with 161,550 bids. That run also read one more win from some replicas than from two others. Spools were probably still draining as it read, but we did not prove that.
+
+### An election of 8 s, not explained
+
+`RegionFaultsTest.regionsPartitionedBriefly` failed once on d4e7d079, on a 32-core machine that ran the other fault tests too. The money promises held, and no region bid for up to 3.7 s.
+
+| Seconds | What the logs show |
+|---|---|
+| 0.0 | us-west, which leads, is cut off for 4 s. us-east leads from 1.2, and us-west steps down at 3.2 |
+| 8.3 | us-east, with two replicas, is cut off |
+| 12.3 | The brokers' permits run out |
+| 16.3 | us-west leads, in the very next term |
+
+One new term means that no vote was split, so the time went before or in the pre-vote. `LeaderWatch` never stood in: it leaves a leader of under 10 s alone, and Ratis's own time-out comes first.
+All three survivors had to vote, so one stalled disk would explain it. So would the deposed leader, if it had the longest log and did not stand. Ratis's elections are not logged at our level, so we could not tell. The next step is to log them and repeat these two partitions.

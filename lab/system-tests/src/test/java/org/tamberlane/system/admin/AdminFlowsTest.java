@@ -139,7 +139,8 @@ class AdminFlowsTest {
     }
 
     private void aNewExchangeIsChargedItsClearingPrices() throws Exception {
-        assertThat(outcome(importFile(NewExchange.campaigns()).text())).endsWith("5 created, 0 updated, 0 unchanged.\n");
+        assertThat(outcome(importFile(NewExchange.campaigns()).text()))
+                .endsWith("5 created, 0 updated, 0 unchanged.\n");
         var exchange = new NewExchange(bidUrl(NewExchange.NAME));
         exchange.winsEveryFormat();
         exchange.winsWhatNeverCharges();
