@@ -13,9 +13,9 @@ public final class SendWindow {
         /** The shortest wait, so that reports give way to wins when the log is full. */
         REPORTS_TO_LEDGER(180, 1_000),
         /** With a longer usual time, a broker's permit would hardly outlast its renewal. */
-        LEADER_TO_LOG(400, 2_000),
-        BROKER_TO_LEADER(600, 1_000),
-        BIDDER_TO_BROKER(900, 1_000);
+        LEADER_TO_LOG(250, 2_000),
+        BROKER_TO_LEADER(450, 1_000),
+        BIDDER_TO_BROKER(750, 1_000);
 
         private final long waitNanos;
         private final long longestUsualNanos;

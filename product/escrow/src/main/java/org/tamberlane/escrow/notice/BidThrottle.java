@@ -30,16 +30,11 @@ final class BidThrottle {
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
 
-    /** About a fifth of requests. */
-    private static final double KEPT_FOR_SPOOLS = 1.6;
-
     /** A ledger that answers nothing for this long is in an election or out of reach, and not short of capacity. */
     private static final long SILENCE_NANOS = 1_200 * Terms.NANOS_PER_MILLI;
 
-    private static final long AFTER_SILENCE_NANOS = 5_000 * Terms.NANOS_PER_MILLI;
     private static final double MOST_GROWTH = 3;
-    private static final double MOST_GROWTH_IN_OVERLOAD = 12;
-    private static final double SMOOTHING_SECONDS = 0.3;
+    private static final double SMOOTHING_SECONDS = 0.5;
 
     /** The share of repeats is that of about this many of the latest wins. */
     private static final double RECENT_WINS = 2_000;
@@ -74,11 +69,9 @@ final class BidThrottle {
         }
         progressNanos = lastNanos;
         double seconds = Math.min(lastNanos - takenNanos, lastNanos - silenceEndedNanos) / 1e9;
-        // After a silence the queue is the outage's, and the windows are still growing.
-        boolean isOverload = answer.behind() && lastNanos - silenceEndedNanos >= AFTER_SILENCE_NANOS;
-        if (seconds > UNQUEUED_SECONDS || isOverload) {
+        if (seconds > UNQUEUED_SECONDS) {
             // This is how long a win that is taken now will wait, which tells of an overload seconds sooner.
-            seconds *= Math.min(growth, isOverload ? MOST_GROWTH_IN_OVERLOAD : MOST_GROWTH);
+            seconds *= Math.min(growth, MOST_GROWTH);
         }
         int wins = answer.receipts().size();
         repeatShare += (Math.min(answer.repeats(), wins) - repeatShare * wins) / (wins + RECENT_WINS);
@@ -106,7 +99,7 @@ final class BidThrottle {
     }
 
     /** Call it first in each tick. Returns the share from now on. */
-    double update(int waiting, boolean anyPending, boolean pendingAreBehind, long nowNanos) {
+    double update(int waiting, boolean anyPending, long nowNanos) {
         double seconds = (nowNanos - lastNanos) / 1e9;
         lastNanos = nowNanos;
         progressNanos = waiting == 0 ? nowNanos : progressNanos;
@@ -124,8 +117,6 @@ final class BidThrottle {
                         / STEP_SECONDS
                         / SETTLING_SECONDS
                         * Math.max(1, waitSeconds / STEP_SECONDS);
-        // More bids would take the log from the spools that the overload has left.
-        change = pendingAreBehind && lasting < KEPT_FOR_SPOOLS ? Math.max(0, change) : change;
         lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
     }

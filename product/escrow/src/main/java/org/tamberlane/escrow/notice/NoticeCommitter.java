@@ -114,8 +114,7 @@ public final class NoticeCommitter {
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
-        bidShare = throttle.update(
-                wins.size(), !pending.isEmpty(), forwarder.perSecondIfBehind(nowNanos) < Integer.MAX_VALUE, nowNanos);
+        bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || !pending.isEmpty();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
         // Claims must count every win that was taken under an older stamp than theirs.

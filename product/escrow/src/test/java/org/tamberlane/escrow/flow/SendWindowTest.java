@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The next step answers so many notices a second, after a fixed trip, and the sender always has more. */
 class SendWindowTest {
-    private static final long QUEUE_MILLIS = 400;
+    private static final long QUEUE_MILLIS = 250;
 
     private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
 
@@ -24,10 +24,10 @@ class SendWindowTest {
     @Test
     void aLongerTripIsNotTakenForAQueueForLong() {
         run(20_000, 100);
-        int least = run(20_000, 750);
+        int least = run(20_000, 600);
 
         assertThat(least).isGreaterThan(20_000 * 100 / 1_000 / 2);
-        assertThat(window.size()).isGreaterThan(20_000 * 750 / 1_000);
+        assertThat(window.size()).isGreaterThan(20_000 * 600 / 1_000);
     }
 
     /** Returns the least size on the way. */
