@@ -58,8 +58,8 @@ The 3 s that the throttle took to act left 100,000 to 165,000 wins in spools, an
 Three changes together did: while the leader says that it is behind, a growing queue counts up to twelvefold and at once; the share stays under a fifth while spools are behind; and the three waits are 400, 600
 and 900 ms, where they were 250, 450 and 750, because the replicas had been applying for only half of the time. In one run spools then held about 30,000 wins, and all was well 24 s after the overload. We did not measure the three apart.
 
-**We took those three changes out again.** They are 0f924cbd. The launcher's fix had removed the cause that they answered, and with them the promise check's `spools` failed in every run: on two shards its check of a backlog had no case
-to judge, where it had 141 before. Probably the throttle now kept the backlog from forming, which would be no fault of the product. But then that promise goes unchecked, so they can come back only with a scenario that still builds a backlog.
+**We took those three changes out again.** They are 0f924cbd. The launcher's fix had removed the cause that they answered, and with them the promise check's `spools` failed in every run: mostly because its check of a backlog had no case
+to judge. With seed 42 and two shards on 8 processors, none of four runs passed with the changes, and three of four without them, with over 220 cases each. The fourth got too few bids to start its flood. Probably the throttle now kept the backlog from forming, which would be no fault of the product. But then that promise goes unchecked, so they can come back only with a scenario that still builds a backlog.
 
 ## What it costs
 
