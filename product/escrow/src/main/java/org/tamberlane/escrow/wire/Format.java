@@ -89,8 +89,22 @@ public final class Format {
     /** A batch of notices may be several runs, so that it is passed on as the bytes that its bidders packed. */
     public static final int JOINED_RUNS = 5;
 
+    // Format 6
+
+    /** A restore keeps the windows of the bids that were open, and grants nothing until they have passed. */
+    public static final int RESTORE_WAITS = 6;
+
+    /** A win keeps what its later notices need, however late they come. */
+    public static final int LASTING_WINS = 6;
+
+    /** Turns of the stop switch have one order in all shards, and an edit that was given up goes stale. */
+    public static final int ORDERED_EDITS = 6;
+
+    /** A majority that keeps to an earlier date takes the shard back to it, however far. */
+    public static final int DATE_RETURNS = 6;
+
     /** The newest that this build knows. */
-    public static final int NEWEST = 5;
+    public static final int NEWEST = 6;
 
     private Format() {}
 
