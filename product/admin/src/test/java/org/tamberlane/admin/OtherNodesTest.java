@@ -71,6 +71,41 @@ class OtherNodesTest {
 
     @Test
     @Timeout(30)
+    void aLargeFileGoesOnFromANodeThatRefusedButNotFromOneThatFellOver(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("large.jsonl"), campaign("a") + "\n".repeat(100_000));
+        var said = new StringWriter();
+        String[] arguments = {
+            "import",
+            file.toString(),
+            "--url",
+            nodes.first.uri("/") + "," + nodes.second.uri("/"),
+            "--token",
+            TestApi.token("write")
+        };
+        var command = new CommandLine(new CampaignsCommand()).setErr(new PrintWriter(said, true));
+        // So that the first node is the one that is found awake.
+        var awake = new CompletableFuture<Boolean>();
+        nodes.second.awake = awake;
+        nodes.first.serve("/v1/campaigns", request -> {
+            request.body().readAllBytes();
+            awake.complete(true);
+            request.hangUp();
+        });
+
+        assertThat(command.execute(arguments)).isNotZero();
+        assertThat(said.toString()).contains("sent to no other node");
+        nodes.second.get("/v1/campaigns/a").expect(404);
+
+        nodes.first.serve("/v1/campaigns", request -> {
+            request.body().readAllBytes();
+            request.answerText(503, "busy");
+        });
+        assertThat(command.execute(arguments)).isZero();
+        nodes.second.get("/v1/campaigns/a").expect(200);
+    }
+
+    @Test
+    @Timeout(30)
     void itSaysThatAStopIsNotConfirmedAndGoesOnWaiting() {
         var awake = new CompletableFuture<Boolean>();
         nodes.second.awake = awake;

@@ -109,7 +109,12 @@ class CsvTest {
         assertThat(apply("id;bid_cpm\na;1.234\nb;2.50").offer().bidCpm()).hasToString("1.234");
         assertThat(apply("id;bid_cpm\na;1,234\nb;2,50").offer().bidCpm()).hasToString("1.234");
         assertThat(apply("id,daily_budget\na,\"1,234\"\nb,2.50").dailyBudget()).hasToString("1234.00");
-        assertThat(apply("id,daily_budget\na,1.234").dailyBudget()).hasToString("1.234");
+        assertThat(apply("id,daily_budget\na,1.234\nb,0.125").dailyBudget()).hasToString("1.234");
+        assertThat(apply("id\tdaily_budget\na\t12.000\nb\t1.000.000").dailyBudget())
+                .hasToString("12000.00");
+        assertThat(apply("id\tbid_cpm\na\t1.500").offer().bidCpm()).hasToString("1.50");
+        assertThat(apply("id,daily_budget\na,1.500E+03").dailyBudget()).hasToString("1500.00");
+        assertThat(apply("id,daily_budget\na,\"1 234,567\"").dailyBudget()).hasToString("1234.567");
     }
 
     @ParameterizedTest
@@ -150,6 +155,67 @@ class CsvTest {
                 .withMessageContaining(message);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,daily_budget\na,1.500\nb,800",
+                "id\ttotal_budget\na\t12.000",
+                "id|daily_budget\na|$1.500",
+                "id\tdaily_budget\tbid_cpm\na\t1.500\t0.125\nb\t2000.00\t2.50",
+                "id,start_time\na,27/01/15",
+                "id,end_time\na,27.01.15 09:30",
+                "id,end_time\na,15/01/27",
+                "id;blocked_segments\na;12,345",
+                "id;blocked_segments\na;7|1,234,567",
+                "id;blocked_segments\na;12,345, 67,890",
+                "id;blocked_segments\na;12345,00",
+                "id;blocked_segments\na;1,23457E+11",
+                "id;blocked_segments\na;12.345",
+                "id;blocked_segments\na;12345.0",
+                "id;blocked_properties\na;284\u00a0882\u00a0215",
+                "id;deals\na;12'345",
+                "id;hours_of_week\na;33,00"
+            })
+    void aCellThatALocaleWouldReadAnotherWayIsRefused(String csv) {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> apply(csv))
+                .withMessageContaining(" could ");
+    }
+
+    @Test
+    void listsOfNumbersThatReadOnlyOneWayAreTaken() throws IOException {
+        for (String cell : List.of("101|102", "101, 102", "[\"101\",\"102\"]")) {
+            assertThat(apply("id\tdeals\na\t" + cell).offer().targeting().deals())
+                    .containsExactly("101", "102");
+        }
+        assertThat(apply("id;deals\na;1001,1002").offer().targeting().deals()).containsExactly("1001", "1002");
+        assertThat(rows("id;hours_of_week\na;99,100,101").getFirst().json().at("/targeting/hours_of_week"))
+                .hasToString("[99,100,101]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a,paused/id,status/z,paused                     | row 1 looks like a campaign
+            Plan/new,"$1,250.00"/id,daily_budget/z,5        | row 2 looks like a campaign
+            spring-sale,/id,total_budget/z,                 | row 1 looks like a campaign
+            pasued,spring-sale/status,id/paused,z           | row 1 looks like a campaign
+            id,status/a,paused//id,daily_budget,bid_cpm/b,5,1 | rows 1 and 4 are both headers
+            id;status/a;paused/id,daily_budget,bid_cpm/b,5,1  | rows 1 and 3 are both headers
+            id,segments/a,7/ID,deals/b,8                    | rows 1 and 3 are both headers
+            """)
+    void noCampaignIsSkippedAsATitle(String csv, String message) {
+        assertThatExceptionOfType(UnreadableFileException.class)
+                .isThrownBy(() -> rows(csv.replace('/', '\n')))
+                .withMessageContaining(message);
+    }
+
+    @Test
+    void titlesAreSkipped() throws IOException {
+        assertThat(rows("Campaigns,,\nAdvertiser,Acme,\nExported,2027-01-05,\n,,\nid,status,daily_budget\na,paused,5"))
+                .extracting(Row::number)
+                .containsExactly(6);
+    }
+
     @Test
     void noBreakSpacesDoNotDefeatABlockList() throws IOException {
         assertThat(apply("id,blocked_properties\na,bad.example\u00a0")
@@ -163,7 +229,7 @@ class CsvTest {
     void anotherEncodingIsRefusedByName() {
         var latin = new ByteArrayInputStream("id,advertiser\na,Café".getBytes(ISO_8859_1));
         assertThatExceptionOfType(UnreadableFileException.class)
-                .isThrownBy(() -> CampaignFile.CSV.read(latin))
+                .isThrownBy(() -> CampaignFile.CSV.read(latin, _ -> false, _ -> {}))
                 .withMessageContaining("UTF-8");
     }
 
@@ -185,7 +251,7 @@ class CsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"007", "1E5", "12-1", "1234567890123456", "mar-27", "true"})
+    @ValueSource(strings = {"007", "1E5", "12-1", "1234567890123456", "mar-27", "2027-jan", "true"})
     void anIdThatASpreadsheetWouldRewriteIsMarkedAsText(String id) throws IOException {
         List<String> cells =
                 CampaignCells.of(CampaignJson.read(Samples.everyField().put("id", id)));
@@ -224,6 +290,6 @@ class CsvTest {
     }
 
     private static List<Row> rows(String csv) throws IOException {
-        return CampaignFile.CSV.read(new ByteArrayInputStream(csv.getBytes(UTF_8)));
+        return CampaignFile.CSV.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), "spring-sale"::equals, _ -> {});
     }
 }

@@ -29,7 +29,7 @@ class SegmentTest {
                 + CampaignCells.of(campaign).stream()
                         .map(cell -> '"' + cell.replace("\"", "\"\"") + '"')
                         .collect(Collectors.joining(","));
-        var rows = CampaignFile.CSV.read(new ByteArrayInputStream(csv.getBytes(UTF_8)));
+        var rows = CampaignFile.CSV.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), _ -> false, _ -> {});
         assertThat(CampaignJson.read(rows.getFirst().json())).isEqualTo(campaign);
     }
 

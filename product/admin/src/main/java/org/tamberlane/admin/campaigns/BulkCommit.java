@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
-import org.tamberlane.admin.campaigns.BulkPlan.Planned;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
@@ -50,7 +49,7 @@ final class BulkCommit {
         List<Planned> recalls = new ArrayList<>();
         List<Planned> others = new ArrayList<>();
         for (Planned planned : plan) {
-            switch (planned.change().kind()) {
+            switch (planned.kind()) {
                 case RECALL -> recalls.add(planned);
                 case UPDATE, CREATE -> others.add(planned);
                 case NONE -> tally.add(Change.Kind.NONE);
@@ -82,16 +81,16 @@ final class BulkCommit {
     }
 
     private List<Row> commitBatch(Batch batch) {
-        long startNanos = System.nanoTime();
         var edit = new Command.Edit(
-                actor, batch.rows.stream().map(row -> row.change().write()).toList());
+                actor, batch.rows.stream().map(Planned::takeWrite).toList());
+        long startNanos = System.nanoTime();
         List<WriteOutcome> outcomes = ((Result.Edited) batch.shard.submit(edit.withKey(EditKeys.fresh()))).outcomes();
         window.committedIn(System.nanoTime() - startNanos);
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i).stored()) {
 
-                tally.add(batch.rows.get(i).change().kind());
+                tally.add(batch.rows.get(i).kind());
             } else {
                 overtaken.add(batch.rows.get(i).row());
             }
@@ -103,7 +102,7 @@ final class BulkCommit {
         List<Batch> batches = new ArrayList<>();
         Map<Shard, Batch> filling = new LinkedHashMap<>();
         for (Planned row : rows) {
-            Shard shard = shards.of(row.change().after().id());
+            Shard shard = shards.of(row.after().id());
             Batch batch = filling.get(shard);
             if (batch == null || !batch.hasRoomFor(row)) {
                 batch = new Batch(shard);
@@ -125,12 +124,12 @@ final class BulkCommit {
         }
 
         boolean hasRoomFor(Planned row) {
-            return rows.size() < BATCH_ROWS && bytes + row.change().bytes() <= BATCH_BYTES;
+            return rows.size() < BATCH_ROWS && bytes + row.bytes() <= BATCH_BYTES;
         }
 
         void add(Planned row) {
             rows.add(row);
-            bytes += row.change().bytes();
+            bytes += row.bytes();
         }
     }
 }

@@ -1,9 +1,9 @@
 package org.tamberlane.admin.campaigns;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,18 @@ import org.tamberlane.campaign.json.Json;
 record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
     private static final int MAX_LISTED_FAULTS = 1_000;
 
-    /** How many JSON values one thread keeps parsed, to look their campaigns up together. */
-    private static final int MAX_PARSED_VALUES = 50_000;
+    /** How much text one thread keeps parsed, to look its campaigns up together. */
+    private static final int MAX_PARSED_BYTES = 256 << 10;
 
-    sealed interface Checked permits Planned, Fault {}
+    /** A row or a stored campaign of more bytes than this can take a hundred megabytes as objects. */
+    private static final int HUGE_BYTES = 1 << 20;
 
-    /** A valid row. */
-    record Planned(Row row, Change change) implements Checked {}
+    /** How much more than their rows' text the campaigns that a plan keeps may take. */
+    private static final long MAX_KEPT_BYTES = 32 << 20;
+
+    sealed interface Checked permits Planned, Fault {
+        Row row();
+    }
 
     record Fault(Row row, @Nullable String id, Problem problem) implements Checked {
         ObjectNode json() {
@@ -58,15 +64,20 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
 
     private record Parsed(Row row, String id, Edit edit) {}
 
+    boolean isStored(String id) {
+        return shards.readLatest(id, reports -> reports.packedCampaign(id).isPresent());
+    }
+
     /** Throws a problem that names the rows at fault, if any is. */
     List<Planned> check(List<Row> rows, String consequence) {
         shards.catchUpOrRefuse();
         List<Planned> planned = new ArrayList<>();
         var faults = new Faults();
         Map<String, Integer> rowById = new HashMap<>();
+        var keptBytes = new AtomicLong();
         rows.stream()
                 .gather(Gatherers.windowFixed(Shards.QUERY_SIZE))
-                .gather(Gatherers.mapConcurrent(HeavyWork.BULK_EDITS.threads(), this::checkSome))
+                .gather(Gatherers.mapConcurrent(HeavyWork.BULK_EDITS.threads(), some -> checkSome(some, keptBytes)))
                 .peek(some -> takeHeap.accept(heapBytes(some)))
                 .flatMap(List::stream)
                 .map(checked -> refuseRepeat(checked, rowById))
@@ -80,35 +91,45 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
             throw faults.refusal(consequence);
         }
         Map<Shard, Usage> growth = new HashMap<>();
-        planned.forEach(row ->
-                growth.merge(shards.of(row.change().after().id()), row.change().growth(), Usage::plus));
+        planned.forEach(row -> growth.merge(shards.of(row.after().id()), row.growth(), Usage::plus));
         growth.forEach(Editor::requireRoom);
         return planned;
     }
 
     private static long heapBytes(List<Checked> rows) {
         return rows.stream()
-                .mapToLong(
-                        row -> row instanceof Planned planned ? planned.change().heapBytes() : 0)
+                .mapToLong(row -> row instanceof Planned planned ? planned.heapBytes() : 0)
                 .sum();
     }
 
-    private List<Checked> checkSome(List<Row> rows) {
+    private List<Checked> checkSome(List<Row> rows, AtomicLong keptBytes) {
         List<Checked> checked = new ArrayList<>();
-        for (Iterator<Row> each = rows.iterator(); each.hasNext(); ) {
-            HeavyWork.BULK_EDITS.run(() -> checkParsed(parseSome(each, checked), checked));
+        for (Iterator<Row> each = rows.stream().filter(row -> !isHuge(row)).iterator(); each.hasNext(); ) {
+            HeavyWork.BULK_EDITS.run(() -> checkParsed(parseSome(each, checked), checked, keptBytes));
         }
+        for (Iterator<Row> each = rows.stream().filter(BulkPlan::isHuge).iterator(); each.hasNext(); ) {
+            HeavyWork.HUGE_ROWS.run(() -> checkParsed(parseSome(each, checked), checked, keptBytes));
+        }
+        checked.sort(Comparator.comparingInt(each -> each.row().number()));
         return checked;
+    }
+
+    private static boolean isHuge(Row row) {
+        return row.bytes() > HUGE_BYTES;
+    }
+
+    private static boolean isHuge(@Nullable PackedCampaign stored) {
+        return stored != null && stored.offer().length > HUGE_BYTES;
     }
 
     private List<Parsed> parseSome(Iterator<Row> rows, List<Checked> checked) {
         List<Parsed> parsed = new ArrayList<>();
-        for (long values = 0; values < MAX_PARSED_VALUES && rows.hasNext(); ) {
+        for (long bytes = 0; bytes < MAX_PARSED_BYTES && rows.hasNext(); ) {
             Row row = rows.next();
+            bytes += row.bytes();
             try {
                 var edit = new Edit(mode, row.json());
                 parsed.add(new Parsed(row, edit.id(), edit));
-                values += countValues(edit.json());
             } catch (InvalidFieldException e) {
                 checked.add(new Fault(row, null, Problem.of(e)));
             }
@@ -116,33 +137,40 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
         return parsed;
     }
 
-    private static long countValues(JsonNode json) {
-        long count = 1;
-        for (JsonNode inner : json) {
-            count += countValues(inner);
-        }
-        return count;
-    }
-
-    private void checkParsed(List<Parsed> parsed, List<Checked> checked) {
+    private void checkParsed(List<Parsed> parsed, List<Checked> checked, AtomicLong keptBytes) {
         Map<String, Optional<PackedCampaign>> stored =
                 shards.lookUp(parsed.stream().map(Parsed::id).toList(), Reports::packedCampaign);
         for (Parsed each : parsed) {
             try {
                 PackedCampaign before =
                         Objects.requireNonNull(stored.get(each.id())).orElse(null);
-                checked.add(new Planned(each.row(), each.edit().against(before)));
+                checked.add(plan(each.row(), each.edit(), before, keptBytes));
             } catch (Problem | InvalidFieldException e) {
                 checked.add(new Fault(each.row(), each.id(), Problem.of(e)));
             }
         }
     }
 
+    private Planned plan(Row row, Edit edit, @Nullable PackedCampaign before, AtomicLong keptBytes) {
+        // A huge row has that turn already.
+        Change change = isHuge(before) && !isHuge(row)
+                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before))
+                : edit.against(before);
+        long extraBytes = change.copiedBytes() - row.bytes();
+        if (extraBytes <= 0 || keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
+            return new Planned(row, change, null);
+        }
+        HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
+        return new Planned(row, change, () -> turns.get(() -> new Edit(mode, row.json()).against(before)));
+    }
+
     private static Checked refuseRepeat(Checked checked, Map<String, Integer> rowById) {
-        if (checked instanceof Planned(Row row, Change change)) {
-            Integer earlier = rowById.putIfAbsent(change.after().id(), row.number());
+        if (checked instanceof Planned planned) {
+            Integer earlier =
+                    rowById.putIfAbsent(planned.after().id(), planned.row().number());
             if (earlier != null) {
-                return new Fault(row, change.after().id(), Problem.invalid("id", "is also the id of row " + earlier));
+                return new Fault(
+                        planned.row(), planned.after().id(), Problem.invalid("id", "is also the id of row " + earlier));
             }
         }
         return checked;

@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.UnavailableException;
-import org.tamberlane.admin.campaigns.BulkPlan.Planned;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
@@ -53,7 +52,7 @@ public final class BulkRoutes {
                         "refuse_steep_raises"));
     }
 
-    /** A file stays in memory until it is committed: as text, at up to two bytes a character, and as a plan. */
+    /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
         InputStream body = call.body(CampaignFile.MAX_MIB);
         // Before the file is read, so that a refusal is quick.
@@ -66,12 +65,13 @@ public final class BulkRoutes {
     private void write(Call call, InputStream body, BulkPlan planner) throws IOException {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
-        List<Planned> plan = planner.check(fileType(call).read(body), "nothing was changed");
+        List<Row> rows = fileType(call).read(body, planner::isStored, call.ticket()::take);
+        List<Planned> plan = planner.check(rows, "nothing was changed");
         if (call.query().flag("refuse_steep_raises")) {
             SteepRaises.refuse(plan);
         }
         if (dryRun) {
-            Tally.sendDryRun(plan.stream().map(Planned::change).toList(), call.reply());
+            Tally.sendDryRun(plan, Planned::kind, Planned::change, call.reply());
         } else if (showProgress) {
             commitWithProgress(call, planner, plan);
         } else {

@@ -10,7 +10,7 @@ import org.tamberlane.campaign.json.Json;
 
 /** A valid edit, not yet committed. */
 record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write) {
-    private static final long OUTLINES_BYTES = 800;
+    static final long OUTLINES_BYTES = 800;
 
     /** In the order in which a bulk edit commits them. */
     enum Kind {
@@ -40,11 +40,11 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
         return before == null ? new Usage(1, bytes()) : new Usage(0, after.offer().length - before.offer().length);
     }
 
-    /** Roughly the heap that it keeps beside the books' own. */
+    /** The size of its offer, unless it shares that with the books. */
     @SuppressWarnings("ReferenceEquality")
-    long heapBytes() {
+    long copiedBytes() {
         boolean sharesOffer = before != null && before.offer() == after.offer();
-        return OUTLINES_BYTES + (sharesOffer ? 0 : after.offer().length);
+        return sharesOffer ? 0 : after.offer().length;
     }
 
     /** For a dry run: the campaign's id, and each changed field's old and new value. */

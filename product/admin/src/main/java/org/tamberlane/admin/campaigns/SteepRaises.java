@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.BulkPlan.Fault;
-import org.tamberlane.admin.campaigns.BulkPlan.Planned;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
@@ -34,11 +33,11 @@ final class SteepRaises {
     }
 
     private static Stream<Fault> of(Planned planned) {
-        if (planned.change().before() == null) {
+        Campaign before = planned.before();
+        Campaign after = planned.after();
+        if (before == null) {
             return Stream.empty();
         }
-        Campaign before = planned.change().before().outline();
-        Campaign after = planned.change().after().outline();
         return Stream.of(
                         of(planned, "daily_budget", before.dailyBudget(), after.dailyBudget()),
                         of(planned, "total_budget", before.totalBudget(), after.totalBudget()),
@@ -57,7 +56,7 @@ final class SteepRaises {
         }
         return new Fault(
                 planned.row(),
-                planned.change().after().id(),
+                planned.after().id(),
                 Problem.invalid(field, "rises from " + from + " to " + (to == null ? "no limit" : to)));
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.campaign.json.Json;
@@ -16,10 +17,15 @@ final class Tally {
     private int updated;
     private int unchanged;
 
-    /** The changes are described one at a time, as the client takes them. */
     static void sendDryRun(List<Change> changes, Reply reply) throws IOException {
+        sendDryRun(changes, Change::kind, change -> change, reply);
+    }
+
+    /** The changes are fetched and described one at a time, as the client takes them. */
+    static <T> void sendDryRun(List<T> rows, Function<T, Change.Kind> kindOf, Function<T, Change> changeOf, Reply reply)
+            throws IOException {
         var tally = new Tally();
-        changes.forEach(change -> tally.add(change.kind()));
+        rows.forEach(row -> tally.add(kindOf.apply(row)));
         try (JsonGenerator json = Json.MAPPER
                 .createGenerator(reply.stream("application/json"))
                 .disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)) {
@@ -29,8 +35,9 @@ final class Tally {
                 json.writeObjectField(field.getKey(), field.getValue());
             }
             json.writeArrayFieldStart("changes");
-            for (Change change : changes) {
-                if (change.kind() != Change.Kind.NONE) {
+            for (T row : rows) {
+                if (kindOf.apply(row) != Change.Kind.NONE) {
+                    Change change = changeOf.apply(row);
                     // As text, which is far smaller than the tree while it waits for the client.
                     json.writeRawValue(
                             HeavyWork.READERS.get(() -> change.describe().toString()));

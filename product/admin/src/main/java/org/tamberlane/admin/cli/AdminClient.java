@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -26,12 +28,16 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.OtherNodes;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.UserError;
 
-/** Calls the admin API, moving on to the next URL while a node is down or unavailable. Every call is safe to repeat. */
+/**
+ * Calls the admin API, moving on to the next URL while a node is down or unavailable. Every call is safe to repeat,
+ * but a large file may be what brought a node down, so it goes on only from one that answered or never got it.
+ */
 public final class AdminClient implements AutoCloseable {
     private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
@@ -43,7 +49,7 @@ public final class AdminClient implements AutoCloseable {
     private final HttpClient http;
     private boolean foundAwakeNode;
 
-    private record Attempt(URI url, Future<HttpResponse<InputStream>> answer) {}
+    private record Attempt(URI url, boolean hasLargeBody, Future<HttpResponse<InputStream>> answer) {}
 
     /** A refusal that the caller can overrule. */
     static final class Conflict extends UserError {
@@ -135,8 +141,11 @@ public final class AdminClient implements AutoCloseable {
                         .header(EditKeys.HEADER, key)
                         .header("Authorization", "Bearer " + token);
                 complete.accept(request);
-                var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-                var _ = answer.whenComplete((_, _) -> ended.add(new Attempt(url, answer)));
+                HttpRequest built = request.build();
+                boolean hasLargeBody =
+                        built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
+                var answer = http.sendAsync(built, HttpResponse.BodyHandlers.ofInputStream());
+                var _ = answer.whenComplete((_, _) -> ended.add(new Attempt(url, hasLargeBody, answer)));
             }
             Attempt attempt = ended.poll(patienceMillis, TimeUnit.MILLISECONDS);
             InputStream body = attempt == null ? null : bodyOf(attempt, failures);
@@ -162,6 +171,12 @@ public final class AdminClient implements AutoCloseable {
             failures.add(attempt.url + ": " + reason);
             learnNodes(attempt.url, response);
         } catch (ExecutionException e) {
+            if (attempt.hasLargeBody && !isFailureToConnect(e.getCause())) {
+                throw new UserError(
+                        attempt.url + " took the file and gave no answer: " + e.getCause()
+                                + "\nIt was sent to no other node, in case it is the cause. See that node's log; it is safe to run the command again.",
+                        e);
+            }
             failures.add(attempt.url + ": "
                     + (e.getCause() instanceof SSLHandshakeException refusal
                             ? refusal.getMessage()
@@ -171,6 +186,12 @@ public final class AdminClient implements AutoCloseable {
             failures.add(attempt.url + ": " + e);
         }
         return null;
+    }
+
+    private static boolean isFailureToConnect(@Nullable Throwable cause) {
+        return cause instanceof ConnectException
+                || cause instanceof HttpConnectTimeoutException
+                || cause instanceof SSLHandshakeException;
     }
 
     /** Makes a call that has no body and no answer, waiting up to {@code limit} for it to end. */

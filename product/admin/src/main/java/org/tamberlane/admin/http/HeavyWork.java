@@ -13,6 +13,9 @@ public final class HeavyWork {
     public static final HeavyWork BULK_EDITS =
             new HeavyWork(Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 1, 4));
 
+    /** For their rows and campaigns of megabytes. A thread that has this turn waits for no other. */
+    public static final HeavyWork HUGE_ROWS = new HeavyWork(1);
+
     private final int threads;
     private final Semaphore turns;
 

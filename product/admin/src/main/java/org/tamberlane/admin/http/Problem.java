@@ -38,6 +38,9 @@ public final class Problem extends RuntimeException {
         }
     }
 
+    /** A message may quote a user's text, and a bulk edit keeps a thousand. */
+    private static final int MAX_QUOTED_CHARS = 1_000;
+
     private final Status status;
     private final ObjectNode json;
 
@@ -66,11 +69,19 @@ public final class Problem extends RuntimeException {
         String message = String.valueOf(e.getMessage());
         return switch (e) {
             case Problem problem -> problem;
-            case InvalidFieldException invalid -> new Problem(Status.BAD_REQUEST, message).about(invalid.field());
+            case InvalidFieldException invalid ->
+                new Problem(Status.BAD_REQUEST, shortened(message)).about(shortened(invalid.field()));
             case UnreadableFileException _ -> new Problem(Status.BAD_REQUEST, message);
             case UnavailableException _ -> new Problem(Status.UNAVAILABLE, message + "; it is safe to repeat the call");
             default -> throw e;
         };
+    }
+
+    private static String shortened(String text) {
+        int half = MAX_QUOTED_CHARS / 2;
+        return text.length() <= MAX_QUOTED_CHARS
+                ? text
+                : text.substring(0, half) + "..." + text.substring(text.length() - half);
     }
 
     /** Names the field at fault, unless it is the whole document. */

@@ -15,19 +15,32 @@ final class Amounts {
     private static final int MAX_LENGTH = 64;
     private static final Pattern EXPORTED_TEXT = Pattern.compile("'\\d{1,10}\\.\\d{3,9}");
     private static final Pattern CURRENCY = Pattern.compile("(?i)^'|^(?:US\\$|USD|\\$) *| *(?:USD|\\$)$");
-    private static final Pattern WITH_POINT =
-            Pattern.compile("(?:\\d*|[1-9]\\d{0,2}(?:[, '’]\\d{3})+)(?:\\.\\d+)?(?:[eE][+-]?\\d+)?");
-    private static final Pattern WITH_COMMA =
-            Pattern.compile("(?:\\d*|[1-9]\\d{0,2}(?:[. '’]\\d{3})+)(?:,\\d+)?(?:[eE][+-]?\\d+)?");
+    private static final Pattern WITH_POINT = form("\\.", ",");
+    private static final Pattern WITH_COMMA = form(",", ".");
+    private static final Pattern THREE_DECIMALS = Pattern.compile("\\.\\d{3}");
     private static final Pattern GROUPING = Pattern.compile("[., '’]");
 
     private final boolean pointIsUsual;
     private boolean sawPoint;
     private boolean sawComma;
 
+    /** Only this shows that a budget of 1.500 is not thousands. Other points may be an export's, which a spreadsheet left as text. */
+    private boolean sawBudgetWithThreeDecimals;
+
     Amounts(char separator) {
         // Spreadsheets separate with semicolons where the comma is the decimal mark.
         pointIsUsual = separator != ';';
+    }
+
+    /** A number has one kind of thousands mark, and none before an exponent. */
+    private static Pattern form(String decimalMark, String thousandsMark) {
+        String decimals = "(?:" + decimalMark + "\\d+)?";
+        return Pattern.compile("\\d*" + decimals + "(?:[eE][+-]?\\d+)?|[1-9]\\d{0,2}([" + thousandsMark
+                + " '’])\\d{3}(?:\\1\\d{3})*" + decimals);
+    }
+
+    static boolean isAmount(String cell) {
+        return read(bare(cell), WITH_POINT, '.') != null || read(bare(cell), WITH_COMMA, ',') != null;
     }
 
     /** A point before three or more digits is a thousands mark to many spreadsheets, so such an amount goes out as text. */
@@ -35,7 +48,7 @@ final class Amounts {
         return amount.indexOf('.') >= 0 && amount.length() - amount.indexOf('.') > 3 ? "'" + amount : amount;
     }
 
-    void observe(String cell) {
+    void observe(String cell, String field) {
         if (isPlain(cell)) {
             sawPoint |= cell.contains(".");
             return;
@@ -45,6 +58,11 @@ final class Amounts {
         boolean comma = read(bare, WITH_COMMA, ',') != null;
         sawPoint |= point && !comma;
         sawComma |= comma && !point;
+        sawBudgetWithThreeDecimals |= point
+                && !comma
+                && !isPrice(field)
+                && !cell.startsWith("'")
+                && THREE_DECIMALS.matcher(bare).find();
     }
 
     /** The amount as a plain decimal, or the cell as it is if it is no amount. */
@@ -65,18 +83,24 @@ final class Amounts {
             return byPoint;
         }
         // Prices often have three decimals and are seldom thousands, so no other cell can show that one is.
-        boolean price = field.endsWith("_cpm");
+        boolean price = isPrice(field);
         if (sawComma && !sawPoint && (bare.contains(",") || !price)) {
             return byComma;
         }
-        if (!sawComma
-                && (bare.contains(".") ? pointIsUsual || (sawPoint && price) : pointIsUsual && sawPoint && !price)) {
+        boolean pointIsShown = bare.contains(".")
+                ? (price ? pointIsUsual || sawPoint : sawBudgetWithThreeDecimals)
+                : pointIsUsual && sawPoint && !price;
+        if (pointIsShown && !sawComma) {
             return byPoint;
         }
         throw new InvalidFieldException(
                 field,
                 "'" + cell + "' could mean " + byPoint + " or " + byComma
                         + "; write thousands with no separator, or three decimals after an apostrophe, as in '1.234");
+    }
+
+    private static boolean isPrice(String field) {
+        return field.endsWith("_cpm");
     }
 
     /** Most amounts are digits with perhaps a point that can't be a thousands separator, and need no patterns. */

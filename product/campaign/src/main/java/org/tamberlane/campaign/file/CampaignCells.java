@@ -18,7 +18,7 @@ public final class CampaignCells {
 
     /** Taken for a number, date or truth value, such an id would come back as that of a new campaign. */
     private static final Pattern REWRITTEN_BY_SPREADSHEETS = Pattern.compile(
-            "(?i)(?![1-9]\\d{0,10}$)\\d[\\de.:-]*|(\\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[\\d-]*(?<=\\d)|true|false");
+            "(?i)(?![1-9]\\d{0,10}$)\\d[\\de.:-]*|(?=.*\\d)(\\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[\\d-]*(?<!-)|true|false");
 
     /** A month's name in any language and a number, as in MAR-1, or a truth value. */
     private static final Pattern DATE_OR_TRUTH =
@@ -75,8 +75,8 @@ public final class CampaignCells {
                         && (!Character.isLetter(joined.codePointAt(0))
                                 || DATE_OR_TRUTH.matcher(joined).matches()))
                 || values.valueStream()
-                        .anyMatch(value ->
-                                Sheet.LIST_SEPARATOR.matcher(value.asText()).find());
+                        .anyMatch(
+                                value -> Lists.SEPARATOR.matcher(value.asText()).find());
         return unsafe ? values.toString() : joined;
     }
 }

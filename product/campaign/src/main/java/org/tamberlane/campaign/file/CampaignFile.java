@@ -10,6 +10,8 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.tamberlane.campaign.json.Json;
 
 /** The forms that a file of campaigns takes. */
@@ -20,39 +22,52 @@ public enum CampaignFile {
     public static final int MAX_MIB = 128;
     public static final int MAX_ROWS = 500_000;
 
+    /** Four times the largest campaign, for quotation marks and escapes. */
+    static final int MAX_ROW_CHARS = 32 << 20;
+
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-    private record Line(int number, String text) implements Row {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Line(int number, byte[] text) implements Row {
+        @Override
+        public int bytes() {
+            return text.length;
+        }
+
         @Override
         public ObjectNode json() {
-            return Json.parseObject(text);
+            return Json.parseObject(new String(text, UTF_8));
         }
     }
 
     /**
-     * Splits a file into its rows, leaving out empty ones.
+     * Splits a file into its rows, leaving out empty ones. Together they keep no more bytes of text than the file has.
      *
+     * @param isStored whether a campaign has this id, which tells its row from a title
+     * @param takeHeap is told of what else a very long row needs, and may wait or refuse
      * @throws UnreadableFileException if the fault is not confined to a row
      */
-    public List<Row> read(InputStream in) throws IOException {
-        var text = new BufferedReader(new InputStreamReader(in, UTF_8.newDecoder()));
+    public List<Row> read(InputStream in, Predicate<String> isStored, LongConsumer takeHeap) throws IOException {
+        var meter = new RowMeter(new InputStreamReader(in, UTF_8.newDecoder()), takeHeap);
+        var text = new BufferedReader(meter);
         try {
             text.mark(1);
             if (text.read() != BYTE_ORDER_MARK) {
                 text.reset();
             }
-            return this == CSV ? CsvReader.read(text) : readLines(text);
+            return this == CSV ? CsvReader.read(text, meter, isStored) : readLines(text, meter);
         } catch (CharacterCodingException e) {
             throw new UnreadableFileException("the file is not UTF-8 text; in a spreadsheet, save it as CSV UTF-8");
         }
     }
 
-    private static List<Row> readLines(BufferedReader text) throws IOException {
+    private static List<Row> readLines(BufferedReader text, RowMeter meter) throws IOException {
         List<Row> rows = new ArrayList<>();
         int number = 1;
         for (String line = text.readLine(); line != null; line = text.readLine(), number++) {
+            meter.endRow();
             if (!line.isBlank()) {
-                rows.add(new Line(number, line));
+                rows.add(new Line(number, line.getBytes(UTF_8)));
                 checkRowCount(rows.size());
             }
         }

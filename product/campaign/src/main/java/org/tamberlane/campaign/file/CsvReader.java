@@ -13,9 +13,13 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Splits CSV into rows. The separator and the header row are those that give the most known headings. */
+/**
+ * Splits CSV into rows. The separator and the header row are those that give the most known headings. A file has one
+ * header, and only titles above it.
+ */
 final class CsvReader {
     private static final CsvFactory FACTORY =
             CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
@@ -28,14 +32,23 @@ final class CsvReader {
 
     private CsvReader() {}
 
-    static List<Row> read(BufferedReader text) throws IOException {
+    static List<Row> read(BufferedReader text, RowMeter meter, Predicate<String> isStored) throws IOException {
         Layout layout = findLayout(peek(text));
         var sheet = new Sheet(layout.headings(), layout.separator());
         List<Row> rows = new ArrayList<>();
         int number = 1;
         try (CsvParser parser = parser(text, layout.separator())) {
             for (List<String> cells = next(parser); cells != null; number++, cells = next(parser)) {
+                meter.endRow();
+                if (number < layout.headerRow() && sheet.looksLikeCampaign(cells, isStored)) {
+                    throw new UnreadableFileException("row " + number
+                            + " looks like a campaign, but is above the header in row " + layout.headerRow()
+                            + "; move the header to the top, or delete the row if it is a title");
+                }
                 if (number > layout.headerRow() && !cells.stream().allMatch(String::isEmpty)) {
+                    if (isPlainlyAHeader(cells)) {
+                        throw twoHeaders(layout.headerRow(), number);
+                    }
                     rows.add(sheet.add(number, cells));
                     CampaignFile.checkRowCount(rows.size());
                 }
@@ -60,6 +73,7 @@ final class CsvReader {
 
     private static Layout findLayout(String head) throws IOException {
         Layout best = null;
+        int firstHeaderRow = Integer.MAX_VALUE;
         for (char separator : SEPARATORS) {
             List<List<String>> rows = firstRows(head, separator);
             for (int i = 0; i < rows.size(); i++) {
@@ -67,8 +81,11 @@ final class CsvReader {
                         .map(Column::named)
                         .filter(Objects::nonNull)
                         .toList();
-                if (known.contains(Column.ID) && (best == null || known.size() > best.known())) {
-                    best = new Layout(separator, i + 1, rows.get(i), known.size());
+                if (known.contains(Column.ID)) {
+                    firstHeaderRow = Math.min(firstHeaderRow, i + 1);
+                    if (best == null || known.size() > best.known()) {
+                        best = new Layout(separator, i + 1, rows.get(i), known.size());
+                    }
                 }
             }
         }
@@ -82,7 +99,21 @@ final class CsvReader {
                             ? "the file is empty"
                             : "none of the first " + HEAD_ROWS + " rows is a header with an id column");
         }
+        if (firstHeaderRow < best.headerRow()) {
+            throw twoHeaders(firstHeaderRow, best.headerRow());
+        }
         return best;
+    }
+
+    private static boolean isPlainlyAHeader(List<String> cells) {
+        return cells.stream().anyMatch(Column.ID.field()::equalsIgnoreCase)
+                && cells.stream().filter(cell -> !cell.isEmpty()).count() > 1
+                && cells.stream().allMatch(cell -> cell.isEmpty() || Column.named(cell) != null);
+    }
+
+    private static UnreadableFileException twoHeaders(int first, int second) {
+        return new UnreadableFileException(
+                "rows " + first + " and " + second + " are both headers; put each table in a file of its own");
     }
 
     private static List<List<String>> firstRows(String head, char separator) throws IOException {

@@ -9,6 +9,9 @@ public interface Row {
     /** The line of a JSON Lines file, or the row as a spreadsheet numbers it. */
     int number();
 
+    /** The size of its text. */
+    int bytes();
+
     /**
      * Parses the row afresh.
      *

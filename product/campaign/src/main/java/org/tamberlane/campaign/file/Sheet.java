@@ -1,28 +1,37 @@
 package org.tamberlane.campaign.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.TimeZones;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.Value;
 
 /** Turns the cells under one header into the JSON that they stand for. */
 final class Sheet {
-    static final Pattern LIST_SEPARATOR = Pattern.compile("[|,;\\r\\n]");
+    /** Ends a cell in a row's text. No UTF-8 holds it. */
+    private static final byte CELL_END = (byte) 0xff;
 
-    private static final int MAX_LIST_ENTRIES = 100_000;
     private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,18})(?:[.,]0{1,2})?");
     private static final Map<String, String> ZONES_BY_LOWER_CASE =
             TimeZones.names().stream().collect(Collectors.toMap(Sheet::lowerCase, zone -> zone));
@@ -45,20 +54,76 @@ final class Sheet {
         }
     }
 
-    /** Rows may be read only once all are added, because any of them can show which decimal mark the file uses. */
+    /**
+     * Rows may be read only once all are added, because any of them can show which decimal mark the file uses. A row
+     * keeps only the cells that have a heading, in one array.
+     */
     Row add(int number, List<String> cells) {
+        List<byte[]> kept = new ArrayList<>();
         positions.forEach((column, position) -> {
-            if (column.kind() == Column.Kind.MONEY && position < cells.size()) {
-                amounts.observe(cells.get(position));
+            if (position < cells.size()) {
+                kept.add(cells.get(position).getBytes(UTF_8));
+                if (column.kind() == Column.Kind.MONEY) {
+                    amounts.observe(cells.get(position), column.path());
+                }
             }
         });
-        return new SheetRow(this, number, cells);
+        var text = ByteBuffer.allocate(
+                kept.stream().mapToInt(cell -> cell.length + 1).sum());
+        kept.forEach(cell -> text.put(cell).put(CELL_END));
+        return new SheetRow(this, number, text.array(), firstStrayCell(cells));
     }
 
-    private record SheetRow(Sheet sheet, int number, List<String> cells) implements Row {
+    /** Counts from 1. It is 0 if every filled cell has a heading. */
+    private int firstStrayCell(List<String> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            if (!cells.get(i).isEmpty()
+                    && (i >= headings.size() || headings.get(i).isEmpty())) {
+                return i + 1;
+            }
+        }
+        return 0;
+    }
+
+    /** Whether the row has an id, which is either stored or beside a status or an amount, as a new campaign's is. */
+    boolean looksLikeCampaign(List<String> cells, Predicate<String> isStored) {
+        Map<Column, String> filled = new HashMap<>();
+        positions.forEach((column, position) -> {
+            if (position < cells.size() && !cells.get(position).isEmpty()) {
+                filled.put(column, cells.get(position));
+            }
+        });
+        String id = value(Column.ID, filled.getOrDefault(Column.ID, "")).asText();
+        return Value.isId(id)
+                && (isStored.test(id)
+                        || filled.entrySet().stream()
+                                .anyMatch(cell -> isStatusOrAmount(cell.getKey(), cell.getValue())));
+    }
+
+    private static boolean isStatusOrAmount(Column column, String cell) {
+        return column.kind() == Column.Kind.MONEY
+                ? Amounts.isAmount(cell)
+                : column.field().equals("status")
+                        && Stream.of(Campaign.Status.values())
+                                .anyMatch(status -> status.name().equalsIgnoreCase(cell));
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record SheetRow(Sheet sheet, int number, byte[] text, int strayCell) implements Row {
+        @Override
+        public int bytes() {
+            return text.length;
+        }
+
         @Override
         public ObjectNode json() {
-            return sheet.json(cells);
+            if (strayCell > 0) {
+                throw new InvalidFieldException(
+                        "",
+                        "cell " + strayCell
+                                + " has no heading; a value that holds the separator needs quotation marks");
+            }
+            return sheet.json(text);
         }
 
         @Override
@@ -86,26 +151,27 @@ final class Sheet {
         return null;
     }
 
-    private ObjectNode json(List<String> cells) {
-        for (int i = 0; i < cells.size(); i++) {
-            if (!cells.get(i).isEmpty()
-                    && (i >= headings.size() || headings.get(i).isEmpty())) {
-                throw new InvalidFieldException(
-                        "",
-                        "cell " + (i + 1) + " has no heading; a value that holds the separator needs quotation marks");
-            }
-        }
+    private ObjectNode json(byte[] text) {
         ObjectNode json = Json.MAPPER.createObjectNode();
-        positions.forEach((column, position) -> {
-            if (position >= cells.size()) {
+        long tokens = 0;
+        int start = 0;
+        for (Column column : positions.keySet()) {
+            if (start == text.length) {
                 throw new InvalidFieldException(column.path(), "is missing: the row has fewer cells than the header");
             }
-            String cell = FormulaGuard.remove(cells.get(position));
-            if (!cell.isEmpty() || column.optional()) {
-                ObjectNode parent = column.isList() ? json.withObjectProperty("targeting") : json;
-                parent.set(column.field(), cell.isEmpty() ? NullNode.getInstance() : value(column, cell));
+            int end = start;
+            while (text[end] != CELL_END) {
+                end++;
             }
-        });
+            String cell = FormulaGuard.remove(new String(text, start, end - start, UTF_8));
+            start = end + 1;
+            if (!cell.isEmpty() || column.optional()) {
+                JsonNode value = cell.isEmpty() ? NullNode.getInstance() : value(column, cell);
+                tokens += Json.countTokens(value);
+                Json.checkTokens(tokens, "");
+                (column.isList() ? json.withObjectProperty("targeting") : json).set(column.field(), value);
+            }
+        }
         return json;
     }
 
@@ -127,20 +193,13 @@ final class Sheet {
 
     private static ArrayNode list(Column column, String cell) {
         ArrayNode list = Json.MAPPER.createArrayNode();
-        LIST_SEPARATOR
-                .splitAsStream(cell)
-                .map(String::strip)
-                .filter(entry -> !entry.isEmpty())
-                .limit(MAX_LIST_ENTRIES + 1)
+        Lists.split(cell, column)
                 .forEach(entry -> list.add(
                         switch (column.kind()) {
                             case WORD_LIST -> word(entry);
                             case NUMBER_LIST -> number(entry);
                             default -> TextNode.valueOf(entry);
                         }));
-        if (list.size() > MAX_LIST_ENTRIES) {
-            throw new InvalidFieldException(column.path(), "has more than " + MAX_LIST_ENTRIES + " entries");
-        }
         return list;
     }
 

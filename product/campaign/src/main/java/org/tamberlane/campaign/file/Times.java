@@ -50,10 +50,18 @@ final class Times {
             .map(Times::withTime)
             .toList();
 
+    /** Never taken, but 27/01/15 is as likely to be one of these as to have its day first. */
+    private static final List<DateTimeFormatter> SHORT_YEAR_FIRST = List.of(withTime("uu/M/d"), withTime("uu.M.d"));
+
+    private static final int MAX_LENGTH = 64;
+
     private Times() {}
 
     /** RFC 3339 text, or a {@link LocalDateTime} if the cell gives no offset. A date alone means its first moment. */
     static JsonNode read(String cell, String field) {
+        if (cell.length() > MAX_LENGTH) {
+            return TextNode.valueOf(cell);
+        }
         String text = Normalizer.normalize(cell, Normalizer.Form.NFKC).replace(" UTC", "Z");
         Set<Temporal> readings = new LinkedHashSet<>();
         parse(text, ISO)
@@ -67,6 +75,14 @@ final class Times {
                     "'" + cell + "' could have the day or the month first; write the year first, as in 2027-01-31");
         }
         Temporal reading = readings.stream().findFirst().orElse(null);
+        if (reading != null
+                && SHORT_YEAR_FIRST.stream()
+                        .flatMap(spelling -> parse(text, spelling).stream())
+                        .anyMatch(other -> !other.equals(reading))) {
+            throw new InvalidFieldException(
+                    field,
+                    "'" + cell + "' could have the day or the year first; write all of the year, as in 2027-01-31");
+        }
         return switch (reading) {
             case OffsetDateTime time -> TextNode.valueOf(time.toInstant().toString());
             case LocalDateTime local -> new POJONode(local);

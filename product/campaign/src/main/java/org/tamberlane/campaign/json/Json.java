@@ -47,7 +47,7 @@ public final class Json {
             return LIMITED.readTree(text);
         } catch (JsonProcessingException e) {
             if (e.getOriginalMessage().startsWith("Token count")) {
-                throw invalid(field, "has more than " + MAX_TOKENS + " names, values and brackets");
+                throw tooManyTokens(field);
             }
             JsonLocation at = e.getLocation();
             String where = at == null ? "" : " at character " + at.getCharOffset();
@@ -66,6 +66,26 @@ public final class Json {
             return object;
         }
         throw invalid("", "must be a JSON object");
+    }
+
+    /** The names, values and brackets in its text. */
+    public static long countTokens(JsonNode json) {
+        long count = json.isContainerNode() ? 2 + (json.isObject() ? json.size() : 0) : 1;
+        for (JsonNode inner : json) {
+            count += countTokens(inner);
+        }
+        return count;
+    }
+
+    /** Holds a tree that is built of several texts to the limit of one. */
+    public static void checkTokens(long count, String field) {
+        if (count > MAX_TOKENS) {
+            throw tooManyTokens(field);
+        }
+    }
+
+    private static InvalidFieldException tooManyTokens(String field) {
+        return invalid(field, "has more than " + MAX_TOKENS + " names, values and brackets");
     }
 
     /** Applies an RFC 7396 merge patch to {@code target}, in place. */

@@ -87,6 +87,10 @@ public record Value(JsonNode node, String path) {
         return node.textValue();
     }
 
+    public static boolean isId(String text) {
+        return ID.matcher(text).matches();
+    }
+
     public String id() {
         return matching(ID, "1 to 64 letters, digits or . _ ~ : -, starting with a letter or digit");
     }

@@ -1,0 +1,80 @@
+package org.tamberlane.admin.campaigns;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.report.Usage;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.file.Row;
+
+/**
+ * A valid row of a bulk edit. A short row can change a large campaign, so a plan can't keep every result. It then keeps
+ * only outlines, and works the change out again when it is needed.
+ */
+final class Planned implements BulkPlan.Checked {
+    private final Row row;
+    private final @Nullable Campaign before;
+    private final Campaign after;
+    private final Change.Kind kind;
+    private final Usage growth;
+    private final int bytes;
+    private final long heapBytes;
+    private @Nullable Supplier<Change> change;
+
+    /** {@code again} gives the same change, or is null if this is to keep it. */
+    Planned(Row row, Change change, @Nullable Supplier<Change> again) {
+        this.row = row;
+        this.change = again == null ? () -> change : again;
+        before = change.before() == null ? null : change.before().outline();
+        after = change.after().outline();
+        kind = change.kind();
+        growth = change.growth();
+        bytes = change.bytes();
+        heapBytes = Change.OUTLINES_BYTES + (again == null ? change.copiedBytes() : 0);
+    }
+
+    @Override
+    public Row row() {
+        return row;
+    }
+
+    /** Without its targeting and creatives, as is {@link #after}. */
+    @Nullable
+    Campaign before() {
+        return before;
+    }
+
+    Campaign after() {
+        return after;
+    }
+
+    Change.Kind kind() {
+        return kind;
+    }
+
+    Usage growth() {
+        return growth;
+    }
+
+    /** Nearly its size in the log. */
+    int bytes() {
+        return bytes;
+    }
+
+    /** Roughly the heap that it keeps beside the books' own. */
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    Change change() {
+        return Objects.requireNonNull(change, "the row has been written").get();
+    }
+
+    /** Call it once. The row then lets go of the stored campaign, which the books are about to replace. */
+    CampaignWrite takeWrite() {
+        CampaignWrite write = change().write();
+        change = null;
+        return write;
+    }
+}

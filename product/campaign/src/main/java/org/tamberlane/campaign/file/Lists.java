@@ -1,0 +1,60 @@
+package org.tamberlane.campaign.file;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/** Splits a cell into a list's entries. One that may be a number in a spreadsheet's format is refused. */
+final class Lists {
+    static final Pattern SEPARATOR = Pattern.compile("[|,;\\r\\n]");
+
+    private static final int MAX_ENTRIES = 100_000;
+
+    /** As in 33,00 and 1,2E+11. */
+    private static final String DECIMALS = "\\d{1,18},0{1,2}|\\d,\\d{1,18}E\\+\\d{1,3}";
+
+    private static final Pattern DECIMAL_COMMA = entry(DECIMALS);
+    private static final Pattern ANY_COMMA = entry(DECIMALS + "|[1-9]\\d{0,2}(?:,\\d{3}){1,6}(?:\\.0{1,2})?");
+
+    /** As in 12.345, 12 345 and 12345.0. A spreadsheet formats only whole cells. */
+    private static final Pattern FORMATTED =
+            Pattern.compile("[1-9]\\d{0,2}(?:[.'’\\h]\\d{3}){1,6}(?:[.,]0{1,2})?|\\d{1,18}\\.0{1,2}");
+
+    private Lists() {}
+
+    static List<String> split(String cell, Column column) {
+        // No hour has a thousands mark.
+        boolean hours = column.kind() == Column.Kind.NUMBER_LIST;
+        if (cell.contains(",")) {
+            Matcher number = (hours ? DECIMAL_COMMA : ANY_COMMA).matcher(cell);
+            if (number.find()) {
+                throw new InvalidFieldException(
+                        column.path(),
+                        "'" + number.group() + "' could be one number or several entries; "
+                                + "write a number with only its digits, and put bars between entries");
+            }
+        }
+        if (!hours && FORMATTED.matcher(cell).matches()) {
+            throw new InvalidFieldException(
+                    column.path(),
+                    "'" + cell + "' could be a number that a spreadsheet has formatted; write only its digits, or [\""
+                            + cell + "\"] if it is meant as it stands");
+        }
+        List<String> entries = SEPARATOR
+                .splitAsStream(cell)
+                .map(String::strip)
+                .filter(entry -> !entry.isEmpty())
+                .limit(MAX_ENTRIES + 1)
+                .toList();
+        if (entries.size() > MAX_ENTRIES) {
+            throw new InvalidFieldException(column.path(), "has more than " + MAX_ENTRIES + " entries");
+        }
+        return entries;
+    }
+
+    /** Finds it between separators other than a bare comma. */
+    private static Pattern entry(String form) {
+        return Pattern.compile("(?<![^|;\\s])(?:" + form + ")(?=$|[|;\\s]|,\\s)");
+    }
+}
