@@ -85,8 +85,10 @@ public final class ReplicatedLog<R> {
                 || (members().size() == 1 && leadingTerm().isEmpty())) {
             return CompletableFuture.failedFuture(new IOException("this replica has not caught up"));
         }
+        CompletableFuture<Void> confirmed = guard.mandate().confirmIfLeading();
         return submit(CallId.getAndIncrement(), RaftClientRequest.readRequestType(), Message.EMPTY)
                 .thenCompose(ReplicatedLog::succeeded)
+                .thenCompose(_ -> confirmed)
                 .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -100,6 +102,11 @@ public final class ReplicatedLog<R> {
                         CallId.getAndIncrement(),
                         RaftPeerId.valueOf(successor),
                         HAND_OVER_TIMEOUT.toMillis())));
+    }
+
+    /** Falls silent as the leader of a term, which needs neither the disk nor a lock, and stands in no election for a while. */
+    public void resign(long term, Duration rest) {
+        guard.mandate().resign(term, rest);
     }
 
     /** On the leader, whose settings must name the same members. Returns when new ones have caught up and may vote. */
@@ -173,14 +180,21 @@ public final class ReplicatedLog<R> {
         return LongStream.of(matched).sorted().toArray()[matched.length - majority];
     }
 
+    public long committedIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    public long appliedIndex() {
+        return division.getInfo().getLastAppliedIndex();
+    }
+
+    /** On the leader, the last entry that a follower is known to have applied. It asks again, for the next call. */
+    public long appliedElsewhereIndex() {
+        return guard.mandate().askAppliedIndex();
+    }
+
     public LogStatus status() {
-        return new LogStatus(
-                guard.stage(),
-                term(),
-                leader(),
-                division.getRaftLog().getLastCommittedIndex(),
-                division.getInfo().getLastAppliedIndex(),
-                members());
+        return new LogStatus(guard.stage(), term(), leader(), committedIndex(), appliedIndex(), members());
     }
 
     /** Unlike {@link #status}, this, {@link #leader} and {@link #members} never wait for the disk. */

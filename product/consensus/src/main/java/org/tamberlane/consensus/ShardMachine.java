@@ -104,8 +104,22 @@ final class ShardMachine<R> extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         snapshots.init(storage);
+        // A killed process leaves writes in the page cache, and Ratis counts all that it finds as synced.
+        Durable.syncTree(storage.getStorageDir().getCurrentDir().toPath());
+        Durable.syncTree(folder.snapshots());
         folder.syncNames();
         load();
+    }
+
+    /** Ratis calls this before each sync of the log. It never syncs the name of a new segment. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            folder.syncLogNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override
@@ -180,10 +194,9 @@ final class ShardMachine<R> extends BaseStateMachine {
         awaitSnapshotWriter();
     }
 
-    private void answer(@Nullable RaftClientRequest request, R result) throws IOException {
+    private void answer(@Nullable RaftClientRequest request, R result) {
         CompletableFuture<R> waiting = request == null ? null : resultsByCallId.remove(request.getCallId());
         if (waiting != null) {
-            folder.syncLogNames();
             waiting.complete(result);
         }
     }

@@ -7,12 +7,14 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A replicated list of numbers. An entry is one number, padded. */
 final class Numbers implements ReplicatedState<Integer> {
     final AtomicInteger checks = new AtomicInteger();
     volatile boolean snapshotsAreUnreadable;
+    volatile CompletableFuture<Void> mayRestore = CompletableFuture.completedFuture(null);
 
     private final List<Integer> numbers = new ArrayList<>();
     private int restores;
@@ -57,6 +59,7 @@ final class Numbers implements ReplicatedState<Integer> {
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
+        mayRestore.join();
         reset();
         restores++;
         DataInputStream data = new DataInputStream(snapshot);

@@ -293,6 +293,28 @@ class ReplicaTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffConfirmsNoReadForItselfOrAFollower() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        ReplicatedLog<Integer> leader = cluster.log(cluster.leader());
+        String[] followers = cluster.followers();
+        long term = leader.term();
+
+        Stream.of(followers).skip(1).forEach(name -> cluster.log(name).shun(term, PATIENCE));
+        var own = leader.awaitCurrent();
+        var neighbours = cluster.log(followers[0]).awaitCurrent();
+
+        // Either may succeed only by way of a later leader.
+        for (var read : List.of(own, neighbours)) {
+            assertThat(read.handle((_, failure) -> failure != null
+                            || Stream.of(ALL).anyMatch(name -> cluster.log(name).term() > term)))
+                    .succeedsWithin(PATIENCE)
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
     void everyReplicaIsToldOfANewLeader() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(1, 4);
@@ -334,7 +356,9 @@ class ReplicaTest {
         long nextTerm = cluster.log(next).term();
         cluster.stop(next);
         cluster.log(first).shun(term, Duration.ZERO);
-        cluster.sendHeartbeat(next, first, nextTerm, 0);
+        try (var leader = new Puppet(cluster, next, first)) {
+            leader.append(nextTerm, null, 0).get();
+        }
 
         cluster.commit(1, 4);
         cluster.assertNothingLost();

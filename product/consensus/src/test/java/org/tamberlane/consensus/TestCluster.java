@@ -25,17 +25,11 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
-import org.apache.ratis.util.ProtoUtils;
 import org.tamberlane.command.Ports;
-import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Five replicas, a to e, of one shard in this process, on real sockets and files. */
 final class TestCluster implements AutoCloseable {
@@ -105,27 +99,11 @@ final class TestCluster implements AutoCloseable {
                 .forEach(CompletableFuture::join);
     }
 
-    /** As Ratis makes it while entries are on their way: with no previous entry. */
-    void sendHeartbeat(String from, String to, long term, long committed) throws Exception {
-        ManagedChannel channel = NettyChannelBuilder.forTarget(members.get(to))
+    ManagedChannel dial(String name) {
+        return NettyChannelBuilder.forTarget(members.get(name))
                 .proxyDetector(_ -> null)
                 .sslContext(GrpcUtil.buildSslContextForClient(new GrpcTlsConfig(tls.keys(), tls.peers(), true)))
                 .build();
-        try {
-            var call = RaftServerProtocolServiceGrpc.newBlockingV2Stub(channel).appendEntries();
-            call.write(AppendEntriesRequestProto.newBuilder()
-                    .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(RaftPeerId.valueOf(from).toByteString())
-                            .setReplyId(RaftPeerId.valueOf(to).toByteString())
-                            .setRaftGroupId(
-                                    ProtoUtils.toRaftGroupIdProtoBuilder(new ShardFolder(disk(to), 0).groupId())))
-                    .setLeaderTerm(term)
-                    .setLeaderCommit(committed)
-                    .build());
-            call.read();
-        } finally {
-            channel.shutdownNow();
-        }
     }
 
     Path disk(String name) {

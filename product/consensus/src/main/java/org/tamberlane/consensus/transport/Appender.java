@@ -12,7 +12,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -62,7 +61,7 @@ final class Appender extends LogAppenderBase {
     private final ScheduledExecutorService thread;
     private final FollowerInfo follower;
     private final AppendEntriesRequestProto blank;
-    private final AtomicLong nextCallId = new AtomicLong();
+    private final Mandate mandate;
     private final Heartbeats heartbeats = new Heartbeats(System.nanoTime());
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private volatile boolean started;
@@ -81,10 +80,12 @@ final class Appender extends LogAppenderBase {
             RaftServer.Division server,
             LeaderState leader,
             FollowerInfo follower,
+            Mandate mandate,
             Peer peer,
             ScheduledExecutorService thread) {
         super(server, leader, follower);
         this.follower = follower;
+        this.mandate = mandate;
         this.peer = peer;
         this.thread = thread;
         this.blank = Messages.blankAppend(
@@ -94,25 +95,32 @@ final class Appender extends LogAppenderBase {
     @Override
     public void start() {
         started = true;
+        mandate.join(this);
         thread.execute(this::run);
     }
 
     @Override
     public boolean isRunning() {
-        return started && !stopped && getServer().getInfo().getCurrentTerm() == blank.getLeaderTerm();
+        return started
+                && !stopped
+                && !mandate.hasResigned(blank.getLeaderTerm())
+                && getServer().getInfo().getCurrentTerm() == blank.getLeaderTerm();
     }
 
     /** Ratis waits for this while it holds a lock that the Raft thread may want, so it must not wait for that thread. */
     @Override
     public CompletableFuture<LifeCycle.State> stopAsync() {
         stopped = true;
-        thread.execute(this::closeStreams);
+        thread.execute(() -> {
+            closeStreams();
+            mandate.leave(this);
+        });
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
     @Override
     public long getCallId() {
-        return nextCallId.get();
+        return mandate.nextCallId();
     }
 
     @Override
@@ -227,7 +235,7 @@ final class Appender extends LogAppenderBase {
 
     private void send(AppendEntriesRequestProto.Builder append) {
         AppendEntriesRequestProto request = append.setServerRequest(
-                        blank.getServerRequest().toBuilder().setCallId(nextCallId.getAndIncrement()))
+                        blank.getServerRequest().toBuilder().setCallId(mandate.takeCallId()))
                 .setLeaderCommit(getRaftLog().getLastCommittedIndex())
                 .setInitializing(getLeaderState().isFollowerBootstrapping(follower))
                 .build();
@@ -253,6 +261,9 @@ final class Appender extends LogAppenderBase {
         heartbeats.onHeard();
         follower.updateLastRpcResponseTime();
         long firstIndex = reply.getIsHearbeat() ? RaftLog.INVALID_LOG_INDEX : unanswered.getFirst().firstIndex;
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            mandate.hear(follower.getId(), blank.getLeaderTerm(), reply);
+        }
         switch (reply.getResult()) {
             case SUCCESS -> accept(reply);
             case INCONSISTENCY -> goBack(firstIndex, reply.getNextIndex());
@@ -261,7 +272,6 @@ final class Appender extends LogAppenderBase {
                 fail(new IOException("it is in term " + reply.getTerm()));
             }
         }
-        getLeaderState().onAppendEntriesReply(this, reply);
     }
 
     private void accept(AppendEntriesReplyProto reply) {

@@ -87,7 +87,10 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        return new Appender(server, leader, follower, peer(follower.getId()), loop.next());
+        Mandate mandate = Objects.requireNonNull(
+                        guardsByGroup.get(server.getMemberId().getGroupId()))
+                .mandate();
+        return new Appender(server, leader, follower, mandate, peer(follower.getId()), loop.next());
     }
 
     @Override
@@ -114,6 +117,8 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
                 guard(request.getServerRequest()).onSnapshot(request, server);
             case StartLeaderElectionRequestProto request ->
                 guard(request.getServerRequest()).onHandOver(request, server);
+            case ReadIndexRequestProto request ->
+                guard(request.getServerRequest()).onReadIndex(request, server);
             case RaftClientRequest _ -> throw new IOException("This port takes only messages between replicas");
             default -> method.invoke(server, arguments);
         };

@@ -5,6 +5,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -63,6 +64,14 @@ final class Messages {
                 .build();
     }
 
+    static RequestVoteReplyProto preVote(RequestVoteRequestProto request, boolean granted, long term, Position last) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(replyTo(request.getServerRequest()).setSuccess(granted))
+                .setTerm(term)
+                .setLastEntry(entry(last))
+                .build();
+    }
+
     static AppendEntriesReplyProto notLeader(AppendEntriesRequestProto request, long term) {
         return AppendEntriesReplyProto.newBuilder()
                 .setServerReply(replyTo(request.getServerRequest()))
@@ -71,6 +80,31 @@ final class Messages {
                 .setMatchIndex(Position.EMPTY.index())
                 .setIsHearbeat(request.getEntriesCount() == 0)
                 .build();
+    }
+
+    /** Turns an answer into word that a later term has begun. */
+    static AppendEntriesReplyProto withdrawn(AppendEntriesReplyProto reply, long term) {
+        return reply.toBuilder()
+                .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .setMatchIndex(Position.EMPTY.index())
+                .build();
+    }
+
+    static ReadIndexReplyProto withdrawn(ReadIndexReplyProto reply) {
+        return reply.toBuilder()
+                .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                .build();
+    }
+
+    /** The answer to a heartbeat has no use for a match index, so it says how much the follower has applied. */
+    static AppendEntriesReplyProto withAppliedIndex(AppendEntriesReplyProto heartbeat, long index) {
+        return heartbeat.toBuilder().setMatchIndex(index).build();
+    }
+
+    static long appliedIndex(AppendEntriesReplyProto heartbeat) {
+        return heartbeat.getMatchIndex();
     }
 
     static AppendEntriesRequestProto blankAppend(RaftGroupMemberId leader, RaftPeerId follower, long term) {

@@ -2,11 +2,15 @@ package org.tamberlane.consensus.transport;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceBlockingStub;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceFutureStub;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ListenableFuture;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -55,10 +59,12 @@ final class Peer {
                 .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request) {
+        return send().requestVote(request);
+    }
+
     CompletableFuture<ReadIndexReplyProto> readIndex(ReadIndexRequestProto request) {
-        ListenableFuture<ReadIndexReplyProto> answer = RaftServerProtocolServiceGrpc.newFutureStub(main)
-                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                .readIndex(request);
+        ListenableFuture<ReadIndexReplyProto> answer = send().readIndex(request);
         var done = new CompletableFuture<Void>();
         answer.addListener(() -> done.complete(null), Runnable::run);
         return done.thenApply(_ -> answer.resultNow());
@@ -82,5 +88,10 @@ final class Peer {
     synchronized void close() {
         closed = true;
         redial();
+    }
+
+    private RaftServerProtocolServiceFutureStub send() {
+        return RaftServerProtocolServiceGrpc.newFutureStub(main)
+                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

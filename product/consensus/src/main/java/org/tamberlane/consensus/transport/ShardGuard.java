@@ -8,10 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -38,10 +42,17 @@ public final class ShardGuard {
     private final Gate gate;
     private final Candidacy candidacy = new Candidacy();
     private final Poll poll;
+    private final LogWrites writes;
+    private final SnapshotIntake snapshots;
+    private final Canvass canvass;
+    private final Mandate mandate;
     /** Appends share it; a fence takes it alone, so that no append slips between the fence and the testimony. */
     private final ReadWriteLock appending = new ReentrantReadWriteLock();
 
     private volatile long appendedNanos = System.nanoTime();
+
+    /** The last append that left the Raft thread. It is done once Ratis has taken it. */
+    private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
 
     private volatile boolean heardLeader;
     private volatile Shunned shunned = new Shunned(-1, 0);
@@ -55,6 +66,10 @@ public final class ShardGuard {
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
         this.gate = new Gate(folder);
+        this.writes = new LogWrites(division);
+        this.snapshots = new SnapshotIntake(division, writes, appending.writeLock());
+        this.canvass = new Canvass(division);
+        this.mandate = new Mandate(division);
         if (members == 1 && !gate.isWitness()) {
             throw new IOException("The only replica has no log: found a cluster, or restore a backup");
         }
@@ -103,6 +118,10 @@ public final class ShardGuard {
         return poll.progress();
     }
 
+    public Mandate mandate() {
+        return mandate;
+    }
+
     ShardFolder folder() {
         return folder;
     }
@@ -134,27 +153,49 @@ public final class ShardGuard {
         if (!gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
             return Messages.refusal(request, gate.fenceTerm());
         }
+        if (request.getPreVote() && canvass.isOursToAnswer(request)) {
+            return canvass.answerPreVote(request, lastPosition(), leaderSilence());
+        }
         RequestVoteReplyProto reply = server.requestVote(request);
         folder.syncLogNames();
         return reply;
     }
 
-    /** Called on the Raft thread. Heartbeats leave it, since they also come while a snapshot keeps the shard locked. */
-    CompletableFuture<AppendEntriesReplyProto> onAppend(AppendEntriesRequestProto request, RaftServer server)
-            throws IOException {
-        if (request.getEntriesCount() > 0) {
-            return append(request, server);
+    /**
+     * Called on the Raft thread, which all shards share, so whatever may wait leaves it. Heartbeats also come while a
+     * snapshot keeps the shard locked. Entries wait if they end a candidacy or a term, and those behind keep their order.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested futures are flattened.
+    CompletableFuture<AppendEntriesReplyProto> onAppend(AppendEntriesRequestProto request, RaftServer server) {
+        Supplier<CompletableFuture<AppendEntriesReplyProto>> appender = () -> {
+            try {
+                return append(request, server);
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        };
+        if (request.getEntriesCount() == 0) {
+            return CompletableFuture.supplyAsync(appender, Thread::startVirtualThread)
+                    .thenCompose(Function.identity())
+                    .thenApply(reply ->
+                            Messages.withAppliedIndex(reply, division.getInfo().getLastAppliedIndex()));
         }
-        return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(
-                        _ -> {
-                            try {
-                                return append(request, server);
-                            } catch (IOException e) {
-                                return CompletableFuture.failedFuture(e);
-                            }
-                        },
-                        Thread::startVirtualThread);
+        if (handedOn.isDone()
+                && division.getInfo().isFollower()
+                && division.getInfo().getCurrentTerm() == request.getLeaderTerm()) {
+            return appender.get();
+        }
+        var taken = handedOn.handleAsync((_, _) -> appender.get(), Thread::startVirtualThread);
+        handedOn = taken;
+        return taken.thenCompose(Function.identity());
+    }
+
+    CompletableFuture<ReadIndexReplyProto> onReadIndex(ReadIndexRequestProto request, RaftServer server)
+            throws IOException {
+        CompletableFuture<Void> confirmed = mandate.confirmIfLeading();
+        return server.readIndexAsync(request)
+                .thenCompose(
+                        reply -> confirmed.handle((_, failure) -> failure == null ? reply : Messages.withdrawn(reply)));
     }
 
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer server)
@@ -171,7 +212,8 @@ public final class ShardGuard {
             }
             appendedNanos = System.nanoTime();
             heardLeader = true;
-            return server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request))
+            var answer = server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request));
+            return (request.getEntriesCount() == 0 ? answer : writes.onceSynced(request.getLeaderTerm(), answer))
                     .thenApply(this::durably);
         } finally {
             appending.readLock().unlock();
@@ -183,7 +225,7 @@ public final class ShardGuard {
         if (!gate.mayFollow(request.getLeaderTerm())) {
             throw new IOException("Term " + request.getLeaderTerm() + " is over");
         }
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        InstallSnapshotReplyProto reply = snapshots.take(request, server);
         if (request.getSnapshotChunk().getDone()) {
             folder.syncNames();
             folder.syncLogNames();
@@ -207,17 +249,19 @@ public final class ShardGuard {
             return refusal;
         }
         if (request.getPreVote()) {
-            return peer.call().requestVote(request);
+            return canvass.ask(request, peer).orElse(refusal);
         }
         candidacy.ask(electionTerm, System.nanoTime());
+        // A leader counts itself by the flush index, which is too high while a truncation waits.
+        writes.awaitAll();
         folder.syncLogNames();
-        RequestVoteReplyProto reply = peer.call().requestVote(request);
+        RequestVoteReplyProto reply = canvass.ask(request, peer).orElse(refusal);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
     /** With no leader since it started, the others are probably replaying too, and the election need not wait. */
     public boolean isFitToLead() {
-        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying());
+        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying()) && !mandate.isResting();
     }
 
     private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {

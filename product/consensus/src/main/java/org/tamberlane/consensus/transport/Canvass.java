@@ -1,0 +1,92 @@
+package org.tamberlane.consensus.transport;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.tamberlane.consensus.gate.Position;
+
+/** Asks for votes, and answers pre-votes, so that an election which needs every surviving replica ends soon. */
+final class Canvass {
+    /** A round trip to the furthest replica, and well under the time between a candidate's rounds. */
+    private static final long CROSSING_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final long CHECK_MILLIS = 10;
+
+    private final RaftServer.Division division;
+    private volatile long askedNanos = System.nanoTime() - CROSSING_NANOS;
+
+    Canvass(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    /**
+     * Empty if the candidacy ends first. Ratis holds up the vote or the append that ends it until its election thread
+     * wakes, which a silent peer would leave to the round's time-out.
+     */
+    Optional<RequestVoteReplyProto> ask(RequestVoteRequestProto request, Peer peer) throws IOException {
+        if (request.getPreVote()) {
+            askedNanos = System.nanoTime();
+        }
+        Future<RequestVoteReplyProto> answer = peer.requestVote(request);
+        try {
+            while (division.getInfo().isCandidate()) {
+                try {
+                    return Optional.of(answer.get(CHECK_MILLIS, TimeUnit.MILLISECONDS));
+                } catch (TimeoutException _) {
+                    // Look again.
+                }
+            }
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } finally {
+            answer.cancel(true);
+        }
+    }
+
+    /** Ratis answers for a leader, and deals with those that are not members. It grants neither a pre-vote. */
+    boolean isOursToAnswer(RequestVoteRequestProto preVote) {
+        RaftConfiguration members = division.getRaftConf();
+        return !division.getInfo().isLeader()
+                && members.getPeer(division.getId()) != null
+                && members.getPeer(candidate(preVote)) != null;
+    }
+
+    /**
+     * Changes nothing. Ratis would take a pre-vote that it grants for word from the leader, and so refuse the next
+     * candidate for as long as a hopeless one keeps asking.
+     */
+    RequestVoteReplyProto answerPreVote(RequestVoteRequestProto request, Position own, Duration leaderSilence) {
+        DivisionInfo info = division.getInfo();
+        RaftPeerId candidate = candidate(request);
+        RaftPeerId leader = info.getLeaderId();
+        boolean hasLeader = leader != null
+                && !leader.equals(candidate)
+                && leaderSilence.toMillis() < division.properties().minRpcTimeoutMs();
+        Position theirs = Messages.position(request.getCandidateLastEntry());
+        // Two equals whose requests cross would both pass, and then split the vote. The first by name goes on.
+        boolean goesFirst = info.isCandidate()
+                && theirs.equals(own)
+                && System.nanoTime() - askedNanos < CROSSING_NANOS
+                && division.getId().toString().compareTo(candidate.toString()) < 0;
+        return Messages.preVote(request, !hasLeader && !goesFirst && theirs.reaches(own), info.getCurrentTerm(), own);
+    }
+
+    private static RaftPeerId candidate(RequestVoteRequestProto request) {
+        return RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    }
+}

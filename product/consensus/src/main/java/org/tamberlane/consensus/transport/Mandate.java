@@ -1,0 +1,124 @@
+package org.tamberlane.consensus.transport;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** What one shard's followers tell its leader about its office. Its appenders share it. Safe for any thread. */
+public final class Mandate {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** Only answers to calls from {@code firstCallId} on count, so no pause or delay can make an old one look new. */
+    private record Question(long term, long firstCallId, Set<RaftPeerId> ayes, CompletableFuture<Void> confirmed) {}
+
+    private record Resignation(long term, long restedNanos) {}
+
+    private final RaftServer.Division division;
+    private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
+    private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
+    private final AtomicLong nextCallId = new AtomicLong();
+    private final AtomicLong appliedElsewhere = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+    private volatile Resignation resignation = new Resignation(-1, System.nanoTime());
+
+    Mandate(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    /**
+     * Completes once a majority has answered messages sent after this call, which shows that no later leader had
+     * committed anything before it. Call it before taking a read index. A replica that does not lead has nothing to
+     * confirm: it gets its index from the leader, or from an entry that it commits after this call.
+     */
+    public CompletableFuture<Void> confirmIfLeading() {
+        if (!division.getInfo().isLeader()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var confirmed = new CompletableFuture<Void>();
+        var question = new Question(
+                division.getInfo().getCurrentTerm(), nextCallId.get(), ConcurrentHashMap.newKeySet(), confirmed);
+        questions.add(question);
+        var _ = confirmed
+                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> questions.remove(question));
+        count(question, division.getId());
+        appenders.forEach(Appender::triggerHeartbeat);
+        return confirmed;
+    }
+
+    /** The last entry that any follower is known to have applied. It asks again, for the next call. */
+    public long askAppliedIndex() {
+        appenders.forEach(Appender::triggerHeartbeat);
+        return appliedElsewhere.get();
+    }
+
+    /** Sends nothing more as the leader of this term, and stands in no election for a while. */
+    public void resign(long term, Duration rest) {
+        resignation = new Resignation(term, System.nanoTime() + rest.toNanos());
+    }
+
+    boolean hasResigned(long term) {
+        return term <= resignation.term;
+    }
+
+    boolean isResting() {
+        return System.nanoTime() - resignation.restedNanos < 0;
+    }
+
+    void join(Appender appender) {
+        appenders.add(appender);
+    }
+
+    /** If that is because the office has ended, the reads that wait fail. */
+    void leave(Appender appender) {
+        appenders.remove(appender);
+        questions.forEach(question -> count(question, division.getId()));
+    }
+
+    long nextCallId() {
+        return nextCallId.get();
+    }
+
+    long takeCallId() {
+        return nextCallId.getAndIncrement();
+    }
+
+    /** Takes the answer of a follower that still follows the leader of this term. */
+    void hear(RaftPeerId follower, long term, AppendEntriesReplyProto reply) {
+        if (reply.getIsHearbeat()) {
+            appliedElsewhere.accumulateAndGet(Messages.appliedIndex(reply), Math::max);
+        }
+        for (Question question : questions) {
+            if (question.term == term && reply.getServerReply().getCallId() >= question.firstCallId) {
+                count(question, follower);
+            }
+        }
+    }
+
+    private void count(Question question, RaftPeerId aye) {
+        question.ayes.add(aye);
+        RaftConfiguration members = division.getRaftConf();
+        if (!division.getInfo().isLeader() || division.getInfo().getCurrentTerm() != question.term) {
+            question.confirmed.completeExceptionally(new IOException("this replica no longer leads"));
+        } else if (isMajority(question.ayes, members.getCurrentPeers())
+                && (members.getPreviousPeers().isEmpty() || isMajority(question.ayes, members.getPreviousPeers()))) {
+            question.confirmed.complete(null);
+        }
+    }
+
+    private static boolean isMajority(Set<RaftPeerId> ayes, Collection<RaftPeer> voters) {
+        return voters.stream().map(RaftPeer::getId).filter(ayes::contains).count() > voters.size() / 2;
+    }
+}

@@ -1,0 +1,200 @@
+package org.tamberlane.consensus;
+
+import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.NOT_LEADER;
+import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.tamberlane.consensus.TestCluster.PATIENCE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One real replica, whose peers the test plays. */
+class FollowerTest {
+    private static final String SELF = "follower";
+    private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
+    private static final Duration A_WHILE = Duration.ofMillis(500);
+
+    private final CompletableFuture<Void> diskWakes = new CompletableFuture<>();
+    private TestCluster cluster;
+    private Puppet b;
+    private Puppet c;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        cluster = new TestCluster(folder);
+        cluster.members.remove("a");
+        cluster.addMember(SELF);
+        Replica.found(cluster.disk(SELF), 1);
+        startAlone();
+    }
+
+    @AfterEach
+    void stop() {
+        diskWakes.complete(null);
+        CodeInjectionForTesting.remove(LOG_WRITER);
+        stopAlone();
+    }
+
+    @Test
+    void entriesThatAreSentAgainAreAcknowledgedOnlyOnceSynced() throws Exception {
+        restartWithStalledDisk();
+        var first = b.append(1, null, -1, 10, 11);
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 1);
+
+        var again = b.append(1, null, -1, 10, 11);
+
+        assertWaitsForDisk(again);
+        assertSucceeds(first);
+    }
+
+    @Test
+    void whatWasSyncedBeforeATruncationDoesNotVouchForItsReplacement() throws Exception {
+        assertSucceeds(b.append(1, null, -1, 10, 11, 12, 13));
+        restartWithStalledDisk();
+        var _ = c.append(2, at(1, 0), -1, 21);
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 1);
+
+        assertWaitsForDisk(c.append(2, at(1, 0), -1, 21));
+    }
+
+    @Test
+    void entriesAreNotAcknowledgedToALeaderWhoseTermEndedMeanwhile() throws Exception {
+        restartWithStalledDisk();
+        var late = b.append(1, null, -1, 10);
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 0);
+        assertSucceeds(c.append(2, null, -1));
+
+        diskWakes.complete(null);
+
+        assertThat(late.get().getResult()).isEqualTo(NOT_LEADER);
+    }
+
+    @Test
+    void aSnapshotReplacesALongerLogThatDivergesFromIt() throws Exception {
+        assertSucceeds(b.append(1, null, -1, 10, 11, 12, 13, 14));
+
+        assertThat(c.install(2, at(2, 2), 10, 21, 22)).succeedsWithin(PATIENCE);
+
+        assertThat(cluster.log(SELF).lastIndex()).isEqualTo(2);
+        assertSucceeds(c.append(2, at(2, 2), 3, 23));
+        assertComesTo(10, 21, 22, 23);
+    }
+
+    @Test
+    void aSnapshotLeavesALongerLogThatAgreesWithIt() throws Exception {
+        assertSucceeds(b.append(1, null, -1, 10, 11, 12, 13));
+
+        assertThat(b.install(1, at(1, 1), 10, 11)).succeedsWithin(PATIENCE);
+
+        assertSucceeds(b.append(1, at(1, 1), 4, 12, 13, 14));
+        assertComesTo(10, 11, 12, 13, 14);
+    }
+
+    @Test
+    void aSnapshotWaitsForTheWritesBeforeIt() throws Exception {
+        restartWithStalledDisk();
+        var _ = b.append(1, null, -1, 10);
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 0);
+
+        var installed = b.install(1, at(1, 2), 10, 11, 12);
+        Thread.sleep(A_WHILE);
+        diskWakes.complete(null);
+
+        assertThat(installed).succeedsWithin(PATIENCE);
+        assertSucceeds(b.append(1, at(1, 2), 3, 13));
+        assertComesTo(10, 11, 12, 13);
+    }
+
+    @Test
+    void aSnapshotThatComesWhileAnotherLoadsIsLoadedAfterIt() throws Exception {
+        cluster.state(SELF).mayRestore = diskWakes;
+        assertThat(b.install(1, at(1, 0), 10)).succeedsWithin(PATIENCE);
+        await().atMost(PATIENCE).until(() -> diskWakes.getNumberOfDependents() > 0);
+
+        var second = b.install(1, at(1, 2), 10, 11, 12);
+        Thread.sleep(A_WHILE);
+        diskWakes.complete(null);
+
+        assertThat(second).succeedsWithin(PATIENCE);
+        assertSucceeds(b.append(1, at(1, 2), 3, 13));
+        assertComesTo(10, 11, 12, 13);
+    }
+
+    @Test
+    void aPreVoteForOneCandidateCostsAnotherNothing() throws Exception {
+        for (int round = 0; round < 3; round++) {
+            assertSucceeds(b.append(1, null, -1, 10));
+            await().atMost(PATIENCE).pollInterval(Duration.ofMillis(5)).until(() -> c.getsPreVote(1, at(1, 1)));
+
+            try (var d = new Puppet(cluster, "d", SELF)) {
+                assertThat(d.getsPreVote(1, at(1, 2))).isTrue();
+                assertThat(d.getsPreVote(1, at(0, 0))).as("for a shorter log").isFalse();
+            }
+        }
+    }
+
+    @Test
+    void noPreVoteIsGivenWhileTheLeaderIsHeard() {
+        await().atMost(PATIENCE).until(() -> {
+            assertSucceeds(b.append(1, null, -1, 10));
+            return !c.getsPreVote(1, at(1, 5));
+        });
+    }
+
+    private void assertWaitsForDisk(CompletableFuture<AppendEntriesReplyProto> reply) throws InterruptedException {
+        Thread.sleep(A_WHILE);
+        assertThat(reply).isNotDone();
+        diskWakes.complete(null);
+        assertSucceeds(reply);
+    }
+
+    private static void assertSucceeds(CompletableFuture<AppendEntriesReplyProto> reply) {
+        assertThat(reply.thenApply(AppendEntriesReplyProto::getResult))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(SUCCESS);
+    }
+
+    private void assertComesTo(Integer... numbers) {
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(cluster.state(SELF).all()).containsExactly(numbers));
+        assertThat(cluster.failures).isEmpty();
+    }
+
+    private void restartWithStalledDisk() throws IOException {
+        stopAlone();
+        CodeInjectionForTesting.put(LOG_WRITER, (replica, _, _) -> {
+            if (SELF.equals(String.valueOf(replica))) {
+                diskWakes.join();
+            }
+            return true;
+        });
+        startAlone();
+    }
+
+    private void startAlone() throws IOException {
+        cluster.start(SELF);
+        cluster.log(SELF).vouch();
+        b = new Puppet(cluster, "b", SELF);
+        c = new Puppet(cluster, "c", SELF);
+    }
+
+    private void stopAlone() {
+        b.close();
+        c.close();
+        cluster.close();
+    }
+
+    private static TermIndex at(long term, long index) {
+        return TermIndex.valueOf(term, index);
+    }
+}
