@@ -93,7 +93,10 @@ final class BooksMutants {
                         new Edit(SHARD_STATE, "recentEdits.once(edit.key(),", "recentEdits.once(Command.NO_KEY,")),
                 new Mutant(
                         "a turn of the stop switch counts once",
-                        new Edit(SHARD_STATE, "recentEdits.once(flip.key(),", "recentEdits.once(Command.NO_KEY,")),
+                        new Edit(
+                                "books/state/Switches",
+                                "recentEdits.once(flip.key(),",
+                                "recentEdits.once(Command.NO_KEY,")),
                 new Mutant(
                         "a patch sets only what it names",
                         new Edit("books/command/Merge", "parts.contains(Part.DAILY_BUDGET) ? ours : theirs", "ours")),

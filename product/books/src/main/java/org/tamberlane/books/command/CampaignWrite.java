@@ -20,6 +20,7 @@ public record CampaignWrite(
         @Nullable Merge merge) {
     public static final long ABSENT = 0;
     public static final long ANY_VERSION = -1;
+    private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
 
     public CampaignWrite(PackedCampaign campaign, long basedOnVersion) {
         this(campaign, basedOnVersion, null);
@@ -38,7 +39,13 @@ public record CampaignWrite(
         return new CampaignWrite(PackedCampaign.of(blank), ANY_VERSION, new Merge(Set.of(), 0));
     }
 
+    /** Always stale, so it is stored only as the repeat of its command's key, and does not use that key up. */
+    public static CampaignWrite probe(String id) {
+        return new CampaignWrite(read(id).campaign, NO_SUCH_VERSION);
+    }
+
     public boolean isRead() {
-        return merge != null && merge.parts().isEmpty();
+        return basedOnVersion == NO_SUCH_VERSION
+                || (merge != null && merge.parts().isEmpty());
     }
 }

@@ -75,17 +75,22 @@ public sealed interface Command {
     record Keep(Claims claims) implements Command {}
 
     /**
-     * Writes campaigns, each on its own merits. The result is {@link Result.Edited}.
+     * Writes campaigns, each on its own merits. The result is {@link Result.Edited} or {@link Result.Late}.
      *
      * @param zones the rules of every time zone that the campaigns name
      */
-    record Edit(String actor, List<CampaignWrite> writes, List<Zone> zones, long key) implements Command {
+    record Edit(String actor, List<CampaignWrite> writes, List<Zone> zones, long key, Freshness freshness)
+            implements Command {
         public Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) {
-            this(actor, writes, zones, NO_KEY);
+            this(actor, writes, zones, NO_KEY, Freshness.ANY);
+        }
+
+        public Edit with(Freshness newFreshness) {
+            return new Edit(actor, writes, zones, key, newFreshness);
         }
 
         public Edit withKey(long newKey) {
-            return new Edit(actor, writes, zones, newKey);
+            return new Edit(actor, writes, zones, newKey, freshness);
         }
 
         /** With the rules of the node that proposes it. The books may have those of a zone that it lacks. */
@@ -111,14 +116,29 @@ public sealed interface Command {
      * Stops or resumes bidding in one scope, and leaves the others as they are.
      *
      * @param name the region or exchange; ignored for everything
+     * @param after a start ends only the {@link Turn} of this number, unless it is {@link #ANY_TURN}
      */
-    record Switch(Scope scope, String name, boolean stopped, long key) implements Command {
+    record Switch(Scope scope, String name, boolean stopped, long key, long after) implements Command {
+        public static final long ANY_TURN = -1;
+
+        public Switch(Scope scope, String name, boolean stopped, long key) {
+            this(scope, name, stopped, key, ANY_TURN);
+        }
+
         public Switch(Scope scope, String name, boolean stopped) {
             this(scope, name, stopped, NO_KEY);
         }
 
         public Switch withKey(long newKey) {
-            return new Switch(scope, name, stopped, newKey);
+            return new Switch(scope, name, stopped, newKey, after);
+        }
+
+        public Switch onlyAfter(long number) {
+            return new Switch(scope, name, stopped, key, number);
+        }
+
+        public Turn.Id id() {
+            return new Turn.Id(scope, scope == Scope.EVERYTHING ? "" : name);
         }
 
         public enum Scope {
@@ -145,6 +165,9 @@ public sealed interface Command {
             return List.copyOf(changed);
         }
     }
+
+    /** Takes those of another shard's turns that are newer than this one's. The result is {@link Result.Turned}. */
+    record CopyTurns(List<Turn> turns) implements Command {}
 
     /**
      * Starts a new epoch on books that were read from a backup: ends every lease, stops bidding, and moves lease ids,

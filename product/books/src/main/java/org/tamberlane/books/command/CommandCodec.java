@@ -39,7 +39,8 @@ public final class CommandCodec {
         SET_STANDING,
         MARK_PLAN,
         RECALL,
-        COUNT_BIDS
+        COUNT_BIDS,
+        COPY_TURNS
     }
 
     private static final Type[] TYPES = Type.values();
@@ -97,12 +98,16 @@ public final class CommandCodec {
                         .records(settle.findings(), Finding::write);
             case Command.Keep keep -> Wire.write(out.choice(Type.KEEP), keep.claims());
             case Command.CountBids count -> Wire.write(out.choice(Type.COUNT_BIDS), count.sent());
-            case Command.Edit edit ->
+            case Command.Edit edit -> {
                 out.choice(Type.EDIT)
                         .text(edit.actor())
                         .records(edit.writes(), CommandCodec::writeCampaign)
                         .records(edit.zones(), Zone::write)
                         .number(edit.key());
+                if (out.has(Format.ORDERED_EDITS)) {
+                    out.record(edit.freshness(), Freshness::write);
+                }
+            }
             case Command.LearnZones learn -> out.choice(Type.LEARN_ZONES).records(learn.zones(), Zone::write);
 
             case Command.MarkScarce mark ->
@@ -122,12 +127,17 @@ public final class CommandCodec {
                         .record(plan.mark(), PlanMark::write);
             case Command.Recall recall ->
                 out.choice(Type.RECALL).number(recall.campaign()).number(recall.generation());
-            case Command.Switch flip ->
+            case Command.Switch flip -> {
                 out.choice(Type.SWITCH)
                         .choice(flip.scope())
                         .text(flip.name())
                         .flag(flip.stopped())
                         .number(flip.key());
+                if (out.has(Format.ORDERED_EDITS)) {
+                    out.number(flip.after());
+                }
+            }
+            case Command.CopyTurns copy -> out.choice(Type.COPY_TURNS).records(copy.turns(), Turn::write);
             case Command.Restore restore ->
                 out.choice(Type.RESTORE).number(restore.wallMillis()).number(restore.winLogEnd());
             case Command.Upgrade upgrade -> out.choice(Type.UPGRADE).number(upgrade.format());
@@ -153,7 +163,11 @@ public final class CommandCodec {
             case COUNT_BIDS -> new Command.CountBids(readMessage(in, Message.BidsSent.class));
             case EDIT ->
                 new Command.Edit(
-                        in.text(), in.records(CommandCodec::readCampaign), in.records(Zone::read), readKey(in));
+                        in.text(),
+                        in.records(CommandCodec::readCampaign),
+                        in.records(Zone::read),
+                        readKey(in),
+                        in.more() ? in.record(Freshness::read) : Freshness.ANY);
             case LEARN_ZONES -> new Command.LearnZones(in.records(Zone::read));
 
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
@@ -161,7 +175,13 @@ public final class CommandCodec {
             case MARK_PLAN -> new Command.MarkPlan(in.index(), in.index(), in.record(PlanMark::read));
             case RECALL -> new Command.Recall(in.index(), in.index());
             case SWITCH ->
-                new Command.Switch(in.choice(Command.Switch.Scope.values()), in.text(), in.flag(), readKey(in));
+                new Command.Switch(
+                        in.choice(Command.Switch.Scope.values()),
+                        in.text(),
+                        in.flag(),
+                        readKey(in),
+                        in.more() ? in.number() : Command.Switch.ANY_TURN);
+            case COPY_TURNS -> new Command.CopyTurns(in.records(Turn::read));
             case RESTORE -> new Command.Restore(in.amount(), in.more() ? in.amount() : 0);
             case UPGRADE -> new Command.Upgrade(in.header("the upgrade's"));
         };

@@ -22,6 +22,12 @@ public sealed interface Result {
     /** An outcome for each write, in order. */
     record Edited(List<WriteOutcome> outcomes) implements Result {}
 
+    /** The edit came after its {@link Freshness} had run out, at this ledger time, and changed nothing. */
+    record Late(long ledgerMillis) implements Result {}
+
+    /** All the shard's stop switches, as they stand afterwards. */
+    record Turned(List<Turn> turns) implements Result {}
+
     /** Whatever happened between these two wall times is missing from the books. */
     record Restored(int epoch, long lostFromMillis, long lostToMillis) implements Result {}
 }

@@ -17,7 +17,9 @@ public final class ResultCodec {
         EDITED,
         RESTORED,
         REFUSED,
-        FAILED
+        FAILED,
+        LATE,
+        TURNED
     }
 
     private ResultCodec() {}
@@ -40,6 +42,8 @@ public final class ResultCodec {
             case Result.Refused refused -> out.choice(Type.REFUSED).text(refused.reason());
             case Result.Failed failed ->
                 out.choice(Type.FAILED).text(failed.cause().toString());
+            case Result.Late late -> out.choice(Type.LATE).number(late.ledgerMillis());
+            case Result.Turned turned -> out.choice(Type.TURNED).records(turned.turns(), Turn::write);
             case Result.Done _ -> out.choice(Type.DONE);
             case Result.Answer answer -> Wire.write(out.choice(Type.ANSWER).text(answer.peer()), answer.message());
             case Result.Edited edited -> out.choice(Type.EDITED).records(edited.outcomes(), ResultCodec::writeOutcome);
@@ -55,6 +59,8 @@ public final class ResultCodec {
         return switch (in.choice(Type.values())) {
             case REFUSED -> new Result.Refused(in.text());
             case FAILED -> new Result.Failed(new IllegalStateException(in.text()));
+            case LATE -> new Result.Late(in.amount());
+            case TURNED -> new Result.Turned(in.records(Turn::read));
             case DONE -> Result.DONE;
             case ANSWER -> new Result.Answer(in.text(), Wire.read(in));
             case EDITED -> new Result.Edited(in.records(ResultCodec::readOutcome));

@@ -2,6 +2,7 @@ package org.tamberlane.books.leader;
 
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.books.state.ShardState;
@@ -19,6 +20,7 @@ public final class HoldPlan {
     public static EditScope scopeOf(Command command, CampaignNumbers numbers) {
         return switch (command) {
             case Command.Switch turn when turn.stopped() -> EditScope.STOP_SWITCH;
+            case Command.CopyTurns copy when copy.turns().stream().anyMatch(Turn::stopped) -> EditScope.STOP_SWITCH;
             case Command.Edit edit
             when edit.writes().size() == 1 ->
                 numbers.scopeOf(edit.writes().getFirst().campaign().id());

@@ -4,17 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Freshness;
 import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Restrictions;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.wire.Format;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
-record CampaignEdits(CampaignTable campaigns) {
+record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
     Result apply(Command.Edit edit) {
+        Freshness freshness = timeline.format() >= Format.ORDERED_EDITS ? edit.freshness() : Freshness.ANY;
+        if (timeline.ledgerMillis() > freshness.untilMillis()) {
+            return new Result.Late(timeline.ledgerMillis());
+        }
         campaigns.zones.learn(edit.zones());
         List<WriteOutcome> written = new ArrayList<>();
-        edit.writes().forEach(write -> written.add(write(edit.actor(), write)));
+        edit.writes().forEach(write -> written.add(write(edit.actor(), write, freshness.yields())));
         return new Result.Edited(written);
     }
 
@@ -28,7 +35,7 @@ record CampaignEdits(CampaignTable campaigns) {
                 : earlier;
     }
 
-    private WriteOutcome write(String actor, CampaignWrite write) {
+    private WriteOutcome write(String actor, CampaignWrite write, boolean yields) {
         Merge merge = write.merge();
         if (merge == null) {
             return campaigns.write(actor, write);
@@ -41,6 +48,9 @@ record CampaignEdits(CampaignTable campaigns) {
         PackedCampaign merged = merge.onto(before, write);
         if (merged == null) {
             return new WriteOutcome(WriteOutcome.Kind.STALE, before.version());
+        }
+        if (yields && write.basedOnVersion() != before.version() && Restrictions.anyLoosened(before, merged)) {
+            return new WriteOutcome(WriteOutcome.Kind.STALE, before.version(), before);
         }
         WriteOutcome outcome = campaigns.write(actor, new CampaignWrite(merged, before.version()));
         return write.basedOnVersion() == before.version() ? outcome : outcome.with(book.packed());

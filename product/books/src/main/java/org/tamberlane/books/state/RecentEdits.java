@@ -36,13 +36,18 @@ final class RecentEdits {
             return repeat.apply(ResultCodec.decode(earlier.result).getFirst());
         }
         Result result = apply.get();
-        boolean refused = result instanceof Result.Edited edited
-                && edited.outcomes().stream().noneMatch(WriteOutcome::stored);
+        boolean refused = result instanceof Result.Late
+                || (result instanceof Result.Edited edited
+                        && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
         if (key != Command.NO_KEY && !refused) {
             byte[] encoded = ResultCodec.encode(List.of(withoutCampaigns(result)));
             appliedByKey.put(key, new Applied(key, timeline.ledgerMillis(), encoded));
         }
         return result;
+    }
+
+    boolean knows(long key) {
+        return appliedByKey.containsKey(key);
     }
 
     void write(WireWriter out) {

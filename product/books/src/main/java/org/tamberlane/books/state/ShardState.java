@@ -13,6 +13,7 @@ import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
@@ -64,13 +65,13 @@ public final class ShardState {
 
     final RecentEdits recentEdits = new RecentEdits(timeline);
     final Epochs epochs = timeline.epochs;
-    Stops stops = Stops.NONE;
+    final Switches switches = new Switches(timeline, recentEdits);
 
     public ShardState(HistoryLog historyLog) {
         history = new History(historyLog);
         claimants = new Claimants(timeline);
         campaigns = new CampaignTable(timeline, history, claimants);
-        edits = new CampaignEdits(campaigns);
+        edits = new CampaignEdits(timeline, campaigns);
         periods = new Periods(timeline, claimants, campaigns.accounts);
         leases = new Leases(timeline, campaigns, periods);
         kept = new KeptMoney(timeline, claimants, campaigns);
@@ -119,7 +120,7 @@ public final class ShardState {
             case Command.Renew renew -> {
                 renew.renewal().reports().forEach(report -> campaigns.calendar.visitIfDue(report.campaign()));
 
-                Message answer = leases.renew(renew.renewal(), renew.allotments(), stops);
+                Message answer = leases.renew(renew.renewal(), renew.allotments(), stops());
                 yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
             }
             case Command.Settle settle -> settle(settle, winLog);
@@ -153,7 +154,8 @@ public final class ShardState {
                 campaigns.setStanding(standing);
                 yield Result.DONE;
             }
-            case Command.Switch flip -> recentEdits.once(flip.key(), () -> turn(flip), earlier -> earlier);
+            case Command.Switch flip -> switches.turn(flip);
+            case Command.CopyTurns copy -> switches.copy(copy.turns());
             case Command.Upgrade upgrade -> {
                 raiseFormat(upgrade.format());
                 yield Result.DONE;
@@ -237,7 +239,16 @@ public final class ShardState {
     }
 
     public Stops stops() {
-        return stops;
+        return switches.stops;
+    }
+
+    public List<Turn> turns() {
+        return switches.turns();
+    }
+
+    /** Whether an admin's command with this key has been applied lately. */
+    public boolean knowsKey(long key) {
+        return recentEdits.knows(key);
     }
 
     /** How much later than usual some money returns, because bidders are behind with their wins. */
@@ -357,14 +368,9 @@ public final class ShardState {
             epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease));
         }
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
-        stops = new Stops(true, stops.regions(), stops.exchanges());
+        switches.stopEverything();
         // Ledger time never runs fast, so no lost entry took it further than this.
         advance(restoreMillis - backupMillis);
         return new Result.Restored(epoch, backupMillis, restoreMillis);
-    }
-
-    private Result turn(Command.Switch flip) {
-        stops = flip.applyTo(stops);
-        return Result.DONE;
     }
 }

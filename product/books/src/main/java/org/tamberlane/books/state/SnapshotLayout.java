@@ -24,7 +24,7 @@ public final class SnapshotLayout {
         header.record(state.leases, (out, part) -> part.write(out));
         state.leases.watermarks.write(header);
         header.record(state.outcomes, (out, part) -> part.write(out));
-        header.record(state.stops, Parts::writeStops);
+        header.record(state.switches.stops, Parts::writeStops);
         state.epochs.writeRestores(header);
         List<Page> pages = new ArrayList<>(state.campaigns.all());
         header.number(pages.size())
@@ -41,6 +41,9 @@ public final class SnapshotLayout {
             header.number(state.outcomes.correctable.keeping.addPagesTo(pages))
                     .number(state.outcomes.correctable.addPagesTo(pages))
                     .number(state.kept.addPagesTo(pages));
+        }
+        if (state.timeline.format() >= Format.ORDERED_EDITS) {
+            state.switches.writeTurns(header);
         }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
@@ -60,7 +63,7 @@ public final class SnapshotLayout {
             state.leases.watermarks.read(header);
         }
         header.recordInto(state.outcomes::read);
-        state.stops = header.record(Parts::readStops);
+        state.switches.stops = header.record(Parts::readStops);
         state.epochs.readRestores(header);
         List<CampaignBook> books = new ArrayList<>();
         for (int left = header.index(); left > 0; left--) {
@@ -93,6 +96,9 @@ public final class SnapshotLayout {
             state.outcomes.correctable.keeping.read(snapshot, header.index(), keepPages);
             state.outcomes.correctable.read(snapshot, header.index(), keepPages);
             state.kept.read(snapshot, header.index());
+        }
+        if (state.timeline.format() >= Format.ORDERED_EDITS) {
+            state.switches.readTurns(header);
         }
         return state;
     }

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,6 +30,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -157,6 +159,18 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     void hangUp() {
         Port.closeAtOnce(channel);
+    }
+
+    /** Looks after the loop's next pass over its sockets, so that a close which is waiting in the kernel counts. */
+    boolean hasClientLeft() {
+        var left = new CompletableFuture<Boolean>();
+        Runnable look = () -> left.complete(((DuplexChannel) channel).isInputShutdown());
+        ChannelFutureListener closed = _ -> left.complete(true);
+        channel.closeFuture().addListener(closed);
+        channel.eventLoop().execute(() -> channel.eventLoop().schedule(look, 0, TimeUnit.NANOSECONDS));
+        boolean hasLeft = left.join();
+        channel.closeFuture().removeListener(closed);
+        return hasLeft;
     }
 
     private void endIfIdle() {

@@ -87,6 +87,11 @@ public final class WebRequest {
         connection.hangUp();
     }
 
+    /** Whether the client has closed the connection, or its half of it. Any thread may ask, once the body is read. */
+    public boolean hasClientLeft() {
+        return connection.hasClientLeft();
+    }
+
     public void setAnswerHeader(String name, String value) {
         answerHead.headers().set(name, value);
     }

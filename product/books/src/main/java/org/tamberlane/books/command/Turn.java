@@ -1,0 +1,49 @@
+package org.tamberlane.books.command;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * How far one stop switch has been turned. Of two turns the higher number holds, in whichever order they reach a shard.
+ *
+ * @param number odd while it is stopped
+ * @param key of the command that made it, so that a shard which copies the turn knows that command for a repeat
+ */
+public record Turn(Id id, long number, long key) {
+    /** One switch. The fleet's has no name. */
+    public record Id(Switch.Scope scope, String name) {
+        public static final Comparator<Id> ORDER =
+                Comparator.comparing(Id::scope).thenComparing(Id::name);
+    }
+
+    public boolean stopped() {
+        return number % 2 == 1;
+    }
+
+    public Stops applyTo(Stops stops) {
+        return new Switch(id.scope, id.name, stopped()).applyTo(stops);
+    }
+
+    /** The highest turn of each switch. */
+    public static NavigableMap<Id, Turn> newest(Collection<List<Turn>> lists) {
+        NavigableMap<Id, Turn> newest = new TreeMap<>(Id.ORDER);
+        lists.forEach(turns -> turns.forEach(
+                turn -> newest.merge(turn.id, turn, (one, other) -> other.number > one.number ? other : one)));
+        return newest;
+    }
+
+    public static void write(WireWriter out, Turn turn) {
+        out.choice(turn.id.scope).text(turn.id.name).number(turn.number).number(turn.key);
+    }
+
+    public static Turn read(WireReader in) {
+        return new Turn(new Id(in.choice(Switch.Scope.values()), in.text()), in.amount(), in.number());
+    }
+}

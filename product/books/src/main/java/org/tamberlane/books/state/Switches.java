@@ -1,0 +1,106 @@
+package org.tamberlane.books.state;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.Command.Switch.Scope;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.Turn;
+import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * A shard's copy of the stop switches. Any shard may stop by itself. Every stop takes a new number, even if bidding was
+ * stopped, so a start ends only the stops that its sender could know of.
+ */
+final class Switches {
+    private final Timeline timeline;
+    private final RecentEdits recentEdits;
+
+    /** A switch that has no turn here is at 1 if an earlier format stopped it, and otherwise at 0. */
+    private final NavigableMap<Turn.Id, Turn> turnById = new TreeMap<>(Turn.Id.ORDER);
+
+    Stops stops = Stops.NONE;
+
+    Switches(Timeline timeline, RecentEdits recentEdits) {
+        this.timeline = timeline;
+        this.recentEdits = recentEdits;
+    }
+
+    Result turn(Switch flip) {
+        var _ = recentEdits.once(flip.key(), () -> turnOnce(flip), earlier -> earlier);
+        return isOrdered() ? new Result.Turned(turns()) : Result.DONE;
+    }
+
+    Result copy(List<Turn> turns) {
+        for (Turn turn : turns) {
+            if (isOrdered() && turn.number() > numberOf(turn.id())) {
+                set(turn);
+                var _ = recentEdits.once(turn.key(), () -> Result.DONE, earlier -> earlier);
+            }
+        }
+        return new Result.Turned(turns());
+    }
+
+    void stopEverything() {
+        var _ = turnOnce(new Switch(Scope.EVERYTHING, "", true));
+    }
+
+    List<Turn> turns() {
+        List<Turn> stopped = stoppedIds()
+                .filter(id -> !turnById.containsKey(id))
+                .map(id -> new Turn(id, 1, Command.NO_KEY))
+                .toList();
+        return Stream.concat(turnById.values().stream(), stopped.stream()).toList();
+    }
+
+    void writeTurns(WireWriter out) {
+        out.records(turnById.values(), Turn::write);
+    }
+
+    void readTurns(WireReader in) {
+        in.records(Turn::read).forEach(turn -> turnById.put(turn.id(), turn));
+    }
+
+    private Result turnOnce(Switch flip) {
+        long number = numberOf(flip.id());
+        if (!isOrdered()) {
+            stops = flip.applyTo(stops);
+        } else if (flip.stopped()) {
+            set(new Turn(flip.id(), number + 1 + number % 2, flip.key()));
+        } else if (number % 2 == 1 && (flip.after() == Switch.ANY_TURN || flip.after() == number)) {
+            set(new Turn(flip.id(), number + 1, flip.key()));
+        }
+        return Result.DONE;
+    }
+
+    private void set(Turn turn) {
+        turnById.put(turn.id(), turn);
+        stops = turn.applyTo(stops);
+    }
+
+    private long numberOf(Turn.Id id) {
+        Turn turn = turnById.get(id);
+        if (turn != null) {
+            return turn.number();
+        }
+        return stoppedIds().anyMatch(id::equals) ? 1 : 0;
+    }
+
+    private Stream<Turn.Id> stoppedIds() {
+        return Stream.of(
+                        Stream.of(new Turn.Id(Scope.EVERYTHING, "")).filter(_ -> stops.everything()),
+                        stops.regions().stream().map(name -> new Turn.Id(Scope.REGION, name)),
+                        stops.exchanges().stream().map(name -> new Turn.Id(Scope.EXCHANGE, name)))
+                .flatMap(ids -> ids);
+    }
+
+    private boolean isOrdered() {
+        return timeline.format() >= Format.ORDERED_EDITS;
+    }
+}

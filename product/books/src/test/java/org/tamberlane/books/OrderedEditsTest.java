@@ -1,0 +1,92 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.Freshness;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.Turn;
+import org.tamberlane.escrow.wire.Format;
+
+/** Edits that come late, and the numbers of the stop switch's turns. */
+class OrderedEditsTest {
+    private static final Switch STOP = new Switch(Switch.Scope.EVERYTHING, "", true);
+    private static final Switch START = new Switch(Switch.Scope.EVERYTHING, "", false);
+
+    private static final Command.Edit RAISE = new Command.Edit(
+                    "dana", List.of(new CampaignWrite(Story.campaign(900), CampaignWrite.ANY_VERSION)))
+            .withKey(7);
+
+    @Test
+    void aLateEditChangesNothingAndKeepsItsKeyForAFreshOne() {
+        var story = new Story(10);
+        story.apply(new Command.Step(0, 1_000));
+
+        assertThat(story.apply(RAISE.with(new Freshness(999, false)))).isEqualTo(new Result.Late(1_000));
+        assertThat(dailyDollars(story)).isEqualTo(10);
+
+        story.apply(RAISE.with(new Freshness(1_000, false)));
+        assertThat(dailyDollars(story)).isEqualTo(900);
+        assertThat(story.apply(RAISE.with(new Freshness(999, false)))).isInstanceOf(Result.Edited.class);
+    }
+
+    @Test
+    void anEarlierFormatKnowsNoLateness() {
+        var story = new Story(10, Format.ORDERED_EDITS - 1);
+        story.apply(new Command.Step(0, 1_000));
+
+        story.apply(RAISE.with(new Freshness(999, false)));
+
+        assertThat(dailyDollars(story)).isEqualTo(900);
+    }
+
+    @Test
+    void aStartEndsOnlyTheStopThatItNamesAlsoAfterASnapshot() throws IOException {
+        var story = new Story(10);
+        story.apply(STOP);
+        story.apply(STOP);
+        var snapshot = new ByteArrayOutputStream();
+        story.books.capture().writeTo(snapshot);
+        story.books = Books.read(new ByteArrayInputStream(snapshot.toByteArray()), story.history);
+
+        story.apply(START.onlyAfter(1));
+        story.apply(new Command.CopyTurns(List.of(new Turn(START.id(), 2, Command.NO_KEY))));
+        assertThat(story.books.reports().stops().everything()).isTrue();
+
+        story.apply(START.onlyAfter(3));
+        assertThat(story.books.reports().stops().everything()).isFalse();
+    }
+
+    @Test
+    void shardsThatAnEarlierFormatLeftApartAgreeOnTheStop() {
+        var stopped = new Story(10, Format.ORDERED_EDITS - 1);
+        var started = new Story(10, Format.ORDERED_EDITS - 1);
+        List.of(START, STOP).forEach(stopped::apply);
+        List.of(STOP, START).forEach(started::apply);
+        stopped.upgrade();
+        started.upgrade();
+
+        stopped.apply(new Command.CopyTurns(started.books.state().turns()));
+        started.apply(new Command.CopyTurns(stopped.books.state().turns()));
+
+        assertThat(List.of(stopped, started))
+                .allMatch(shard -> shard.books.reports().stops().everything());
+    }
+
+    private static long dailyDollars(Story story) {
+        return story.books
+                        .reports()
+                        .campaign(Story.ID)
+                        .orElseThrow()
+                        .dailyBudget()
+                        .nanoUsd()
+                / Story.DOLLAR;
+    }
+}
