@@ -73,8 +73,16 @@ public final class ReplicatedLog<R> {
     public CompletableFuture<R> append(long term, byte[] entry) {
         long callId = CallId.getAndIncrement();
         CompletableFuture<R> result = machine.expect(callId);
+        Thread caller = Thread.currentThread();
         var _ = submit(callId, RaftClientRequest.writeRequestType(), ShardMachine.entry(term, entry))
-                .whenComplete((_, _) -> machine.abandon(callId));
+                .whenComplete((_, _) -> {
+                    if (Thread.currentThread().equals(caller) || result.isDone()) {
+                        machine.abandon(callId);
+                    } else {
+                        // A leader that steps down holds Ratis's lock here, and the caller's callback may be stuck.
+                        Thread.startVirtualThread(() -> machine.abandon(callId));
+                    }
+                });
         return result;
     }
 
@@ -186,6 +194,11 @@ public final class ReplicatedLog<R> {
 
     public long appliedIndex() {
         return division.getInfo().getLastAppliedIndex();
+    }
+
+    /** Null before the first entry. */
+    public @Nullable Thread applyingThread() {
+        return machine.applyingThread();
     }
 
     /** On the leader, the last entry that a follower is known to have applied. It asks again, for the next call. */

@@ -61,6 +61,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private long bytesSinceSnapshot;
     private long markedNanos = System.nanoTime();
     private @Nullable Thread snapshotWriter;
+    private volatile @Nullable Thread applying;
     private volatile boolean installing;
     private volatile long restedNanos = System.nanoTime();
 
@@ -96,6 +97,11 @@ final class ShardMachine<R> extends BaseStateMachine {
         leaderListeners.add(listener);
     }
 
+    @Nullable
+    Thread applyingThread() {
+        return applying;
+    }
+
     boolean isWhole() {
         return !installing && state.isWhole();
     }
@@ -124,6 +130,7 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        applying = Thread.currentThread();
         LogEntryProto entry = transaction.getLogEntry();
         ByteString bytes = entry.getStateMachineLogEntry().getLogData();
         try {

@@ -90,7 +90,7 @@ public final class Ledger implements Service {
             endpoints.add(endpoint);
             var shard = new HostedShard(self.name(), state, log, leader, peers, endpoint);
             shards.add(shard);
-            handOvers.add(new LeaderHandOver(node, replica, state.shard()));
+            handOvers.add(new LeaderHandOver(node, replica, state.shard(), leader));
             watches.add(new LeaderWatch(node, state.shard(), log, peers));
             preferredLeaders.add(new PreferredLeader(node, shard));
             clocks.add(new WallClock(self.name(), () -> booksSettings(node.fleet()), shard));
@@ -133,6 +133,10 @@ public final class Ledger implements Service {
             shard.books().history().close();
         }
         replica.close();
+    }
+
+    HostedShard shard(int shard) {
+        return shards.get(shard);
     }
 
     private byte[] answer(PeerCall call) throws IOException, InterruptedException {

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.tamberlane.command.Ports;
+import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
@@ -115,6 +116,10 @@ final class TestFleet implements AutoCloseable {
             }
             running.node().close();
         }
+    }
+
+    HostedShard shard(String name, int shard) {
+        return runningByName.get(name).ledger().shard(shard);
     }
 
     void wipe(String... names) throws IOException {

@@ -1,53 +1,54 @@
 package org.tamberlane.ledger.leadership;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.ledger.shard.ShardLeader;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
- * Has a leader hand its shard over when it stops, and when its disk is slow: it commits nothing that it has not written
- * itself, yet its heartbeats would keep it in office.
+ * Has a leader hand its shard over when it stops, and when it makes too little {@link Headway}: it commits nothing that
+ * it has not written itself, and answers nothing that it has not applied, yet its heartbeats would keep it in office.
  */
 public final class LeaderHandOver {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHandOver.class);
-    /** Counted from when distant replicas have written the same entry, so that a burst that slows every disk does not count. */
-    private static final Duration SLOW_WRITE = Duration.ofMillis(150);
-
-    private static final int SLOW_WRITES_IN_A_ROW = 4;
-    private static final Duration WHILE_FOLLOWING = Duration.ofSeconds(1);
+    private static final Duration HANDING_OVER = Duration.ofMillis(600);
+    private static final Duration WHILE_FOLLOWING = Duration.ofMillis(500);
     private static final Duration REST = Duration.ofSeconds(10);
 
     private final Node<LedgerConfig> node;
     private final int shard;
     private final ReplicatedLog<?> log;
     private final Replica<?> replica;
-    private final Thread diskWatch;
+    private final ShardLeader leader;
+    private final Thread watch;
+    private long restedNanos = System.nanoTime();
 
-    public LeaderHandOver(Node<LedgerConfig> node, Replica<?> replica, int shard) {
+    public LeaderHandOver(Node<LedgerConfig> node, Replica<?> replica, int shard, ShardLeader leader) {
         this.node = node;
         this.shard = shard;
         this.log = replica.log(shard);
         this.replica = replica;
-        this.diskWatch =
-                Thread.ofPlatform().name("disk-watch-" + shard).daemon().start(this::watchDisk);
+        this.leader = leader;
+        this.watch = Thread.ofPlatform().name("headway-" + shard).daemon().start(this::watch);
     }
 
     /** Does nothing unless this node leads the shard. */
     public void handOver() {
-        List<String> successors = line(
-                        node.fleet().ledgers(), node.self().name(), log.status().members())
-                .stream()
+        List<String> successors = line(node.fleet().ledgers(), node.self().name(), log.members()).stream()
                 .filter(replica.reachablePeers()::contains)
                 .toList();
         for (String successor : successors) {
-            if (!node.self().name().equals(log.status().leader())) {
+            if (!node.self().name().equals(log.leader())) {
                 return;
             }
             try {
@@ -60,7 +61,7 @@ public final class LeaderHandOver {
     }
 
     public void close() {
-        diskWatch.interrupt();
+        watch.interrupt();
     }
 
     /** The leader's neighbours come first: they are as near as it is to the other replicas and to the brokers. */
@@ -76,21 +77,65 @@ public final class LeaderHandOver {
                 .toList();
     }
 
-    private void watchDisk() {
+    private void watch() {
         try {
-            for (int slowWrites = 0; ; ) {
-                long writtenElsewhere = log.durableElsewhereIndex();
-                Thread.sleep(log.electedTerm().isPresent() ? SLOW_WRITE : WHILE_FOLLOWING);
-                slowWrites = log.durableIndex() < writtenElsewhere ? slowWrites + 1 : 0;
-                if (slowWrites >= SLOW_WRITES_IN_A_ROW) {
-                    LOG.warn("The disk is too slow to lead shard {}", shard);
-                    handOver();
-                    Thread.sleep(REST);
-                    slowWrites = 0;
+            while (true) {
+                OptionalLong term = log.electedTerm();
+                if (term.isPresent() && log.members().size() > 1) {
+                    watchTerm(term.getAsLong());
                 }
+                Thread.sleep(WHILE_FOLLOWING);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Nothing here waits for the disk, the books or the node's own log output. */
+    private void watchTerm(long term) throws InterruptedException {
+        var headway = new Headway(sample());
+        while (true) {
+            Thread.sleep(Headway.INTERVAL);
+            if (!log.electedTerm().equals(OptionalLong.of(term))) {
+                return;
+            }
+            Headway.Verdict verdict = headway.judge(sample());
+            if (verdict == Headway.Verdict.STUCK) {
+                // Ratis refuses to hand over before the term's first entry is applied, and during a change of members.
+                var _ = startHandOver("This node is stuck, and gives up shard {}")
+                        .join(HANDING_OVER);
+                log.resign(term, REST);
+                return;
+            }
+            if (verdict == Headway.Verdict.SLOW_DISK && System.nanoTime() - restedNanos >= 0) {
+                restedNanos = System.nanoTime() + REST.toNanos();
+                var _ = startHandOver("The disk is too slow to lead shard {}");
+            }
+        }
+    }
+
+    private Thread startHandOver(String why) {
+        return Thread.startVirtualThread(() -> {
+            LOG.warn(why, shard);
+            handOver();
+        });
+    }
+
+    private Headway.Sample sample() {
+        long committed = log.committedIndex();
+        long applied = log.appliedIndex();
+        return new Headway.Sample(
+                log.durableIndex(),
+                log.durableElsewhereIndex(),
+                committed,
+                applied,
+                applied < committed ? log.appliedElsewhereIndex() : applied,
+                cpuNanos(log.applyingThread()),
+                leader.tickUnderWay(),
+                cpuNanos(leader.thread()));
+    }
+
+    private static long cpuNanos(@Nullable Thread thread) {
+        return thread == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
 }

@@ -51,6 +51,8 @@ public final class ShardLeader {
     private volatile boolean restoring;
     private volatile @Nullable Office office;
     private volatile boolean closed;
+    private volatile @Nullable Thread thread;
+    private volatile long tickUnderWay;
 
     private long nextTickNanos;
     private volatile boolean elected;
@@ -72,10 +74,12 @@ public final class ShardLeader {
 
     public void start(Consumer<Throwable> onFailure) {
         log.onNewLeader(alarms::release);
-        Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
+        thread = Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
             try {
-                while (!closed) {
+                for (long number = 1; !closed; number++) {
+                    tickUnderWay = number;
                     tick();
+                    tickUnderWay = 0;
                     var _ = alarms.tryAcquire(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
                     alarms.drainPermits();
                 }
@@ -94,6 +98,15 @@ public final class ShardLeader {
                 alarms.release();
             }
         }
+    }
+
+    public @Nullable Thread thread() {
+        return thread;
+    }
+
+    /** The number of the tick that has begun and not ended, or zero. */
+    public long tickUnderWay() {
+        return tickUnderWay;
     }
 
     public void close() {

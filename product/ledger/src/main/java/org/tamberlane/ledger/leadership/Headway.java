@@ -1,0 +1,74 @@
+package org.tamberlane.ledger.leadership;
+
+import java.time.Duration;
+
+/**
+ * Judges a leader's progress in one term from regular samples. It counts samples and not time, so a pause of the whole
+ * process counts once. Writing and applying are measured against the followers, so work that slows every replica does
+ * not count.
+ */
+final class Headway {
+    static final Duration INTERVAL = Duration.ofMillis(150);
+
+    private static final int SLOW_WRITES_IN_A_ROW = 4;
+    private static final int BLOCKED_IN_A_ROW = 10;
+
+    /** A thread that computes is busy and not stuck, unless it goes on for 10 s. */
+    private static final int STALLS_IN_A_ROW = 67;
+
+    private static final long BUSY_NANOS = INTERVAL.toNanos() / 100;
+
+    enum Verdict {
+        FINE,
+        SLOW_DISK,
+        STUCK
+    }
+
+    /**
+     * @param durableElsewhere the last entry that a majority has on disk without the leader
+     * @param appliedElsewhere the last entry that any follower has applied
+     * @param tick the number of the leader's tick that is under way, or zero
+     */
+    record Sample(
+            long durable,
+            long durableElsewhere,
+            long committed,
+            long applied,
+            long appliedElsewhere,
+            long applyingCpuNanos,
+            long tick,
+            long tickCpuNanos) {}
+
+    private Sample last;
+    private long owedIndex;
+    private int slowWrites;
+    private int stalls;
+    private int blocked;
+
+    Headway(Sample first) {
+        last = first;
+        owedIndex = first.appliedElsewhere;
+    }
+
+    Verdict judge(Sample now) {
+        boolean writesTrail = now.durable < last.durableElsewhere;
+        boolean applyingTrails = now.applied < owedIndex;
+        boolean sameTick = now.tick != 0 && now.tick == last.tick;
+        // While entries remain to be applied, a tick waits for the books.
+        boolean stalled = (writesTrail && now.durable == last.durable)
+                || applyingTrails
+                || (sameTick && now.applied >= now.committed);
+        boolean busy = now.applyingCpuNanos - last.applyingCpuNanos >= BUSY_NANOS
+                || (sameTick && now.tickCpuNanos - last.tickCpuNanos >= BUSY_NANOS);
+
+        slowWrites = writesTrail ? slowWrites + 1 : 0;
+        stalls = stalled ? stalls + 1 : 0;
+        blocked = stalled && !busy ? blocked + 1 : 0;
+        owedIndex = applyingTrails ? owedIndex : now.appliedElsewhere;
+        last = now;
+        if (blocked >= BLOCKED_IN_A_ROW || stalls >= STALLS_IN_A_ROW) {
+            return Verdict.STUCK;
+        }
+        return slowWrites >= SLOW_WRITES_IN_A_ROW ? Verdict.SLOW_DISK : Verdict.FINE;
+    }
+}

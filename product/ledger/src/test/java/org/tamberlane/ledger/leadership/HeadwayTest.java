@@ -1,0 +1,72 @@
+package org.tamberlane.ledger.leadership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.ledger.leadership.Headway.Verdict.SLOW_DISK;
+import static org.tamberlane.ledger.leadership.Headway.Verdict.STUCK;
+
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.ledger.leadership.Headway.Sample;
+
+class HeadwayTest {
+    private static final int NEVER = -1;
+    private static final long BUSY = Headway.INTERVAL.toNanos() / 20;
+
+    @Test
+    void aLeaderThatKeepsUpOrHasNothingToDoStays() {
+        assertThat(firstAt(STUCK, n -> new Sample(n, n, n, n - 1, n, 0, n, 0))).isEqualTo(NEVER);
+        assertThat(firstAt(STUCK, _ -> new Sample(5, 5, 5, 5, 5, 0, 0, 0))).isEqualTo(NEVER);
+    }
+
+    @Test
+    void oneThatCannotApplyWhatFollowersHaveIsStuck() {
+        assertThat(firstAt(STUCK, _ -> new Sample(6, 6, 6, 5, 6, 0, 1, 0))).isEqualTo(10);
+    }
+
+    @Test
+    void soIsOneThatWaitsForItsDiskAtEachEntry() {
+        assertThat(firstAt(STUCK, n -> new Sample(n, n, n, n / 7, n, 0, 0, 0))).isBetween(10, 30);
+    }
+
+    @Test
+    void anEntryThatKeepsEveryReplicaWaitingDeposesNobody() {
+        assertThat(firstAt(STUCK, _ -> new Sample(6, 6, 6, 5, 5, 0, 1, 0))).isEqualTo(NEVER);
+    }
+
+    @Test
+    void aTickThatWaitsIsStuck() {
+        assertThat(firstAt(STUCK, _ -> new Sample(5, 5, 5, 5, 5, 0, 1, 0))).isEqualTo(10);
+    }
+
+    @Test
+    void aThreadThatComputesHasTenSeconds() {
+        assertThat(firstAt(STUCK, n -> new Sample(6, 6, 6, 5, 6, n * BUSY, 1, 0)))
+                .isEqualTo(67);
+        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * BUSY)))
+                .isEqualTo(67);
+    }
+
+    @Test
+    void ticksThatGoOnDoNotHideStuckApplying() {
+        assertThat(firstAt(STUCK, n -> new Sample(6, 6, 6, 5, 6, 0, n, n * BUSY)))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void aLogThatTrailsIsSlowAndOneThatStandsStillIsStuck() {
+        IntFunction<Sample> slow = n -> new Sample(n, n + 3, n, n, n, 0, 0, 0);
+        assertThat(firstAt(SLOW_DISK, slow)).isEqualTo(4);
+        assertThat(firstAt(STUCK, slow)).isEqualTo(NEVER);
+        assertThat(firstAt(STUCK, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
+    }
+
+    private static int firstAt(Headway.Verdict verdict, IntFunction<Sample> samples) {
+        var headway = new Headway(samples.apply(0));
+        for (int n = 1; n < 200; n++) {
+            if (headway.judge(samples.apply(n)) == verdict) {
+                return n;
+            }
+        }
+        return NEVER;
+    }
+}
