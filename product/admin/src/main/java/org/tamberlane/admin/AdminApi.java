@@ -26,10 +26,12 @@ import org.tamberlane.admin.fleet.FleetBoard;
 import org.tamberlane.admin.fleet.FleetView;
 import org.tamberlane.admin.fleet.NodeRoutes;
 import org.tamberlane.admin.fleet.Replicas;
+import org.tamberlane.admin.fleet.StopSwitches;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.OtherNodes;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Router;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.web.WebRequest;
 import org.tamberlane.node.web.WebServer;
@@ -43,31 +45,43 @@ public final class AdminApi implements WebServer.Handler {
     /** The threads that the lanes and downloads let compute for long. */
     private static final int BUSY_CALLS = 64;
 
+    /** Each has a thread, so that waiting for the books never looks like a stall. */
+    private static final int TIMED_JOBS = 3;
+
     private final List<Route> routes;
     private final Router router;
     private final OtherNodes otherNodes;
     private final FleetBoard board = new FleetBoard();
     private final Funnels funnels;
+    private final Stalls stalls;
+    private final StopSwitches switches;
     private final Supplier<FleetView> view;
-    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("status").factory());
+    private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(
+            TIMED_JOBS, Thread.ofPlatform().daemon().name("status").factory());
 
     /** {@code fleet} gives the configuration now in force, so that tokens can change without a restart. */
     public AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet, Replicas replicas) {
-        this(shardsInOrder, fleet, replicas, new Admission());
+        this(shardsInOrder, fleet, replicas, new Admission(), new Stalls(System::nanoTime));
     }
 
-    AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet, Replicas replicas, Admission admission) {
+    AdminApi(
+            List<? extends Shard> shardsInOrder,
+            Supplier<FleetConfig> fleet,
+            Replicas replicas,
+            Admission admission,
+            Stalls stalls) {
+        this.stalls = stalls;
         var shards = new Shards(List.copyOf(shardsInOrder));
+        switches = new StopSwitches(shards);
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board);
         routes = Stream.of(
-                        new CampaignRoutes(shards).routes(),
-                        new BulkRoutes(shards).routes(),
+                        new CampaignRoutes(shards, stalls).routes(),
+                        new BulkRoutes(shards, stalls).routes(),
                         new SpendRoutes(shards, InstantSource.system()).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),
-                        new BiddingRoutes(shards, fleet).routes(),
+                        new BiddingRoutes(shards, switches, stalls, fleet).routes(),
                         new NodeRoutes(shards, board, view, replicas.leaders(), fleet).routes(),
                         new DeliveryRoutes(shards, funnels, board, view, fleet).routes(),
                         new SearchRoutes(shards).routes(),
@@ -97,12 +111,14 @@ public final class AdminApi implements WebServer.Handler {
         return board.liveNodes();
     }
 
-    /** Starts digesting what is heard, each second. */
+    /** Starts digesting what is heard, watching for stalls, and finishing half-made turns of the stop switch. */
     public void start() {
         // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + BUSY_CALLS);
         var _ = ticker.scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
+        var _ = ticker.scheduleWithFixedDelay(stalls::tick, 0, Stalls.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = ticker.scheduleWithFixedDelay(switches::mend, 0, StopSwitches.MEND_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public void stop() {

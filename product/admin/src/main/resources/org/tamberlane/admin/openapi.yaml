@@ -34,6 +34,7 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
+        - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -49,6 +50,7 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
+        - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -426,6 +428,7 @@ components:
               enabled: {type: boolean}
               stopped_regions: {type: array, items: {type: string}}
               stopped_exchanges: {type: array, items: {type: string}}
+              shards_differ: {const: true, description: "Before format 6 only: some shards lack one of these stops, so turn that switch again"}
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}$"}
     Day: {type: string, format: date}
@@ -824,6 +827,7 @@ components:
         detail: {type: string}
         field: {type: string, description: "The field, parameter or header at fault"}
         current_version: {type: integer}
+        current_status: {$ref: "#/components/schemas/Status"}
         rows_done: {type: integer, description: Rows known to be in force when a bulk edit failed midway}
         error_count: {type: integer}
         errors:

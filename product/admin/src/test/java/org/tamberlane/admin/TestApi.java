@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
@@ -55,6 +57,11 @@ final class TestApi implements AutoCloseable {
 
     final List<MemoryShard> shards = List.of(new MemoryShard(), new MemoryShard());
     final AdminApi api;
+
+    /** The node's own clock, which only a test moves. */
+    final AtomicLong nanos = new AtomicLong();
+
+    final Stalls stalls = new Stalls(nanos::get);
     volatile List<String> reachable = List.of();
 
     /** While it is not complete, the node hangs. */
@@ -105,7 +112,11 @@ final class TestApi implements AutoCloseable {
         readFleet(dir, fleetFile);
         var self = new NodeReport("ledger", Role.LEDGER, "east", List.of(), Traffic.NONE);
         api = new AdminApi(
-                shards, () -> fleet, new Replicas(() -> self, () -> reachable, () -> List.of("ledger", "")), admission);
+                shards,
+                () -> fleet,
+                new Replicas(() -> self, () -> reachable, () -> List.of("ledger", "")),
+                admission,
+                stalls);
         setWallTime(START);
         shards.forEach(Shard::catchUp);
         server.mount("/", request -> {

@@ -14,8 +14,6 @@ import java.util.function.IntConsumer;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.file.Row;
 
@@ -28,15 +26,16 @@ final class BulkCommit {
     private static final int BATCH_ROWS = 1_000;
 
     private final Shards shards;
-    private final String actor;
+    private final Writer writer;
     private final IntConsumer onProgress;
     private final Tally tally = new Tally();
     private final CommitWindow window = new CommitWindow();
+    private volatile boolean isFirstRound = true;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(Shards shards, String actor, IntConsumer onProgress) {
+    BulkCommit(Shards shards, Writer writer, IntConsumer onProgress) {
         this.shards = shards;
-        this.actor = actor;
+        this.writer = writer;
         this.onProgress = onProgress;
     }
 
@@ -57,6 +56,7 @@ final class BulkCommit {
         }
         List<Row> overtaken = commitInBatches(recalls);
         overtaken.addAll(commitInBatches(others));
+        isFirstRound = false;
         return overtaken;
     }
 
@@ -81,16 +81,15 @@ final class BulkCommit {
     }
 
     private List<Row> commitBatch(Batch batch) {
-        var edit = new Command.Edit(
-                actor, batch.rows.stream().map(Planned::takeWrite).toList());
+        List<Change> changes = batch.rows.stream().map(Planned::takeChange).toList();
         long startNanos = System.nanoTime();
-        List<WriteOutcome> outcomes = ((Result.Edited) batch.shard.submit(edit.withKey(EditKeys.fresh()))).outcomes();
+        List<WriteOutcome> outcomes =
+                writer.commit(batch.shard, batch.shard::submit, changes, EditKeys.fresh(), !isFirstRound);
         window.committedIn(System.nanoTime() - startNanos);
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i).stored()) {
-
-                tally.add(batch.rows.get(i).kind());
+                tally.add(outcomes.get(i));
             } else {
                 overtaken.add(batch.rows.get(i).row());
             }

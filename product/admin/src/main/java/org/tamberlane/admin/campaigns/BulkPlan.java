@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
@@ -31,9 +32,10 @@ import org.tamberlane.campaign.json.Json;
 /**
  * Checks every row of a bulk edit against the stored campaigns, and changes nothing.
  *
+ * @param allowsVersion as for {@link Edit}, for every row
  * @param takeHeap is told of the plan's size as it grows, and may wait or refuse
  */
-record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
+record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVersion, LongConsumer takeHeap) {
     private static final int MAX_LISTED_FAULTS = 1_000;
 
     /** How much text one thread keeps parsed, to look its campaigns up together. */
@@ -128,7 +130,7 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
             Row row = rows.next();
             bytes += row.bytes();
             try {
-                var edit = new Edit(mode, row.json());
+                var edit = new Edit(mode, row.json(), allowsVersion);
                 parsed.add(new Parsed(row, edit.id(), edit));
             } catch (InvalidFieldException e) {
                 checked.add(new Fault(row, null, Problem.of(e)));
@@ -161,7 +163,8 @@ record BulkPlan(Shards shards, Edit.Mode mode, LongConsumer takeHeap) {
             return new Planned(row, change, null);
         }
         HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
-        return new Planned(row, change, () -> turns.get(() -> new Edit(mode, row.json()).against(before)));
+        return new Planned(
+                row, change, () -> turns.get(() -> new Edit(mode, row.json(), allowsVersion).against(before)));
     }
 
     private static Checked refuseRepeat(Checked checked, Map<String, Integer> rowById) {

@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shards;
@@ -16,7 +18,10 @@ import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Sender;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.file.Row;
 import org.tamberlane.campaign.json.Json;
@@ -29,8 +34,10 @@ public final class BulkRoutes {
     private static final int ROW_BYTES = 100;
 
     private final Shards shards;
+    private final Stalls stalls;
 
-    public BulkRoutes(Shards shards) {
+    public BulkRoutes(Shards shards, Stalls stalls) {
+        this.stalls = stalls;
         this.shards = shards;
     }
 
@@ -54,51 +61,70 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
+        var writer = new Writer(new Sender(call, stalls));
+        LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         // Before the file is read, so that a refusal is quick.
         shards.catchUpOrRefuse();
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
         call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-        write(call, body, new BulkPlan(shards, mode, call.ticket()::take));
+        write(call, body, new BulkPlan(shards, mode, allowsVersion, call.ticket()::take), writer);
     }
 
-    private void write(Call call, InputStream body, BulkPlan planner) throws IOException {
+    /** A file has no version of its own, so the only condition is that each row creates. */
+    private static @Nullable LongPredicate conditions(Call call) {
+        if (call.header("If-Match").isPresent()) {
+            throw Problem.invalid("If-Match", "cannot go with a bulk edit; give each row its version");
+        }
+        String tags = call.header("If-None-Match").orElse(null);
+        if (tags != null && !tags.equals("*")) {
+            throw Problem.invalid("If-None-Match", "must be * in a bulk edit, which then only creates");
+        }
+        return tags == null ? null : version -> version == CampaignWrite.ABSENT;
+    }
+
+    private static List<Planned> check(Call call, BulkPlan planner, List<Row> rows, String consequence) {
+        List<Planned> plan = planner.check(rows, consequence);
+        if (call.query().flag("refuse_steep_raises")) {
+            SteepRaises.refuse(plan, consequence);
+        }
+        return plan;
+    }
+
+    private void write(Call call, InputStream body, BulkPlan planner, Writer writer) throws IOException {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
         List<Row> rows = fileType(call).read(body, planner::isStored, call.ticket()::take);
-        List<Planned> plan = planner.check(rows, "nothing was changed");
-        if (call.query().flag("refuse_steep_raises")) {
-            SteepRaises.refuse(plan);
-        }
+        List<Planned> plan = check(call, planner, rows, "nothing was changed");
         if (dryRun) {
             Tally.sendDryRun(plan, Planned::kind, Planned::change, call.reply());
         } else if (showProgress) {
-            commitWithProgress(call, planner, plan);
+            commitWithProgress(call, planner, writer, plan);
         } else {
-            call.reply().json(200, commit(call, planner, plan, _ -> {}));
+            call.reply().json(200, commit(call, planner, writer, plan, _ -> {}));
         }
     }
 
     /** The status is sent before the outcome is known, so the last line gives it: the tally, or a problem. */
-    private void commitWithProgress(Call call, BulkPlan planner, List<Planned> plan) throws IOException {
+    private void commitWithProgress(Call call, BulkPlan planner, Writer writer, List<Planned> plan) throws IOException {
         var progress = new Progress(call.reply().stream(Table.Format.JSONL.contentType()), plan.size());
         progress.accept(0);
         try {
-            progress.send(commit(call, planner, plan, progress));
+            progress.send(commit(call, planner, writer, plan, progress));
         } catch (Problem problem) {
             progress.send(problem.json());
         }
     }
 
-    private ObjectNode commit(Call call, BulkPlan planner, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(shards, call.actor(), onProgress);
+    private ObjectNode commit(Call call, BulkPlan planner, Writer writer, List<Planned> plan, IntConsumer onProgress) {
+        var commit = new BulkCommit(shards, writer, onProgress);
         try {
             List<Row> overtaken = commit.commit(plan);
             long start = System.nanoTime();
             while (!overtaken.isEmpty()) {
                 Editor.checkPatience(start);
                 overtaken = commit.commit(
-                        planner.check(overtaken, "the edit is incomplete: other writes came while it ran"));
+                        check(call, planner, overtaken, "the edit is incomplete: other writes came while it ran"));
             }
             return commit.tally().json();
         } catch (Problem | UnavailableException e) {
@@ -124,7 +150,7 @@ public final class BulkRoutes {
         };
     }
 
-    /** Lines of progress. If the client goes away, the edit still runs to its end. */
+    /** Lines of progress. If the client goes away, it is the {@link Writer} that ends the edit. */
     private record Progress(OutputStream out, int rows) implements IntConsumer {
         @Override
         public void accept(int rowsDone) {

@@ -15,6 +15,8 @@ import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Sender;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
@@ -22,7 +24,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.meaning.Flaws;
 
 /** Reads campaigns, and writes them one at a time. */
-public record CampaignRoutes(Shards shards) {
+public record CampaignRoutes(Shards shards, Stalls stalls) {
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 10_000;
     private static final int COPIES_TO_COMMIT = 4;
@@ -50,11 +52,13 @@ public record CampaignRoutes(Shards shards) {
             return;
         }
         Editor.Written written;
-        try (var editor = new Editor(shards.of(call.id()), call.id(), call.actor())) {
+        try (var editor = new Editor(shards.of(call.id()), call.id(), new Writer(new Sender(call, stalls)))) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
             written = editor.write(
-                    EditKeys.of(call, json), call.header(EditKeys.HEADER).isPresent(), plan);
+                    EditKeys.of(call, json, shards.of(call.id())),
+                    call.header(EditKeys.HEADER).isPresent(),
+                    plan);
         }
         call.ticket().whileWaiting(() -> {});
         if (call.ticket().lane() == Lane.LARGE_EDIT) {

@@ -3,8 +3,8 @@ package org.tamberlane.admin.campaigns;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Restrictions;
 import org.tamberlane.books.report.Usage;
-import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Json;
 
@@ -28,7 +28,19 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
         if (before.equals(after)) {
             return Kind.NONE;
         }
-        return recalls(before.outline(), after.outline()) ? Kind.RECALL : Kind.UPDATE;
+        return Restrictions.recall(before, after) ? Kind.RECALL : Kind.UPDATE;
+    }
+
+    /** Whether it could undo no cut, pause or other restriction, however late it came. */
+    boolean isHarmless() {
+        return before == null || Restrictions.onlyTightened(before, after);
+    }
+
+    /** Its write. One that yields replaces no version but the one that it was worked out from. */
+    CampaignWrite write(boolean yields) {
+        return yields && before != null && write.basedOnVersion() == CampaignWrite.ANY_VERSION
+                ? new CampaignWrite(after, before.version())
+                : write;
     }
 
     /** Nearly its size in the log. */
@@ -60,17 +72,5 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
             field.set("to", difference.to());
         }
         return json;
-    }
-
-    private static boolean recalls(Campaign before, Campaign after) {
-        return (before.status() == Campaign.Status.ACTIVE && after.status() != Campaign.Status.ACTIVE)
-                || after.dailyBudget().compareTo(before.dailyBudget()) < 0
-                || totalNanoUsd(after) < totalNanoUsd(before);
-    }
-
-    private static long totalNanoUsd(Campaign campaign) {
-        return campaign.totalBudget() == null
-                ? Long.MAX_VALUE
-                : campaign.totalBudget().nanoUsd();
     }
 }

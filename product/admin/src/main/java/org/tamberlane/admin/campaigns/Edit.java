@@ -1,6 +1,7 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -12,6 +13,7 @@ import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
 
 /**
@@ -26,10 +28,6 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
     enum Mode {
         REPLACE,
         MERGE
-    }
-
-    Edit(Mode mode, ObjectNode json) {
-        this(mode, json, null);
     }
 
     String id() {
@@ -49,7 +47,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
         boolean staleBody = stored != null && json.hasNonNull("version") && wanted.version() != version;
         if (staleBody || (allowsVersion != null && !allowsVersion.test(version))) {
-            throw stale(version);
+            throw stale(stored);
         }
         if (stored != null
                 && !stored.outline().advertiser().equals(wanted.outline().advertiser())) {
@@ -94,10 +92,16 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         }
     }
 
-    private static Problem stale(long version) {
+    private static Problem stale(@Nullable PackedCampaign stored) {
+        long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         String detail = version == CampaignWrite.ABSENT
                 ? "version cannot match, as the campaign does not exist"
                 : "version is stale: the campaign is now at version " + version + "; read it again and redo the edit";
-        return new Problem(Status.STALE, detail).about("version").with("current_version", version);
+        Problem problem = new Problem(Status.STALE, detail).about("version").with("current_version", version);
+        return stored == null
+                ? problem
+                : problem.with(
+                        "current_status",
+                        TextNode.valueOf(Json.name(stored.outline().status())));
     }
 }

@@ -26,16 +26,16 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     private final Shard shard;
     private final String id;
-    private final String actor;
+    private final Writer writer;
     private volatile Shard.@Nullable HeldEdit held;
 
     /** The campaign as stored. */
     record Written(PackedCampaign campaign, boolean created) {}
 
-    Editor(Shard shard, String id, String actor) {
+    Editor(Shard shard, String id, Writer writer) {
         this.shard = shard;
         this.id = id;
-        this.actor = actor;
+        this.writer = writer;
     }
 
     @Override
@@ -69,15 +69,48 @@ final class Editor implements Call.Arrival, AutoCloseable {
      * @param plan is given the stored campaign, or null if there is none
      */
     Written write(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
-        Change change = planQuickly(plan);
-        Written written = change == null ? null : commit(change, key);
-        for (long start = System.nanoTime(); written == null; ) {
-            checkPatience(start);
-            change = plan.apply(submit(CampaignWrite.read(id), Command.NO_KEY).campaign());
-            written = change.kind() == Change.Kind.NONE ? unchanged(change, key, repeatable) : commit(change, key);
+        Written written;
+        try {
+            written = attempt(key, repeatable, plan);
+        } catch (Problem | InvalidFieldException refusal) {
+            if (!repeatable || Problem.of(refusal).status() == Problem.Status.UNAVAILABLE) {
+                throw refusal;
+            }
+            // It may be the edit itself, or what came after it, that stands in the way of its repeat.
+            WriteOutcome earlier = ask(CampaignWrite.probe(id), key);
+            if (!earlier.stored()) {
+                throw refusal;
+            }
+            written = new Written(
+                    Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED);
         }
         held().finish();
         return written;
+    }
+
+    private Written attempt(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
+        Change change = planQuickly(plan);
+        boolean overtaken = false;
+        for (long start = System.nanoTime(); ; checkPatience(start)) {
+            if (change == null) {
+                change = plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
+            }
+            if (change.kind() == Change.Kind.NONE) {
+                return unchanged(change, key, repeatable);
+            }
+            requireRoom(shard, change.growth());
+            WriteOutcome outcome = writer.commit(shard, held()::submit, List.of(change), key, overtaken)
+                    .getFirst();
+            if (outcome.stored()) {
+                return written(change, outcome);
+            }
+            if (outcome.kind() == WriteOutcome.Kind.FULL) {
+                // So that the next attempt can say which limit was met.
+                shard.catchUp();
+            }
+            overtaken = true;
+            change = outcome.campaign() == null ? null : plan.apply(outcome.campaign());
+        }
     }
 
     static void requireRoom(Shard shard, Usage growth) {
@@ -94,29 +127,20 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     /** The books must learn the key although nothing changes, or a repeat would undo what comes next. */
     private Written unchanged(Change change, long key, boolean repeatable) {
-        boolean created = repeatable && submit(CampaignWrite.read(id), key).kind() == WriteOutcome.Kind.CREATED;
+        boolean created = repeatable && ask(CampaignWrite.read(id), key).kind() == WriteOutcome.Kind.CREATED;
         return new Written(change.after(), created);
     }
 
-    /** Null if the books refuse it. */
-    private @Nullable Written commit(Change change, long key) {
-        requireRoom(shard, change.growth());
-        WriteOutcome outcome = submit(change.write(), key);
-        if (outcome.kind() == WriteOutcome.Kind.FULL) {
-            // So that the next attempt can say which limit was met.
-            shard.catchUp();
-        }
-        if (!outcome.stored()) {
-            return null;
-        }
+    private static Written written(Change change, WriteOutcome outcome) {
         PackedCampaign planned =
                 change.after().withOutline(change.after().outline().withVersion(outcome.version()));
         return new Written(
                 Objects.requireNonNullElse(outcome.campaign(), planned), outcome.kind() == WriteOutcome.Kind.CREATED);
     }
 
-    private WriteOutcome submit(CampaignWrite write, long key) {
-        Result result = held().submit(new Command.Edit(actor, List.of(write)).withKey(key));
+    /** For a write that changes nothing. */
+    private WriteOutcome ask(CampaignWrite write, long key) {
+        Result result = held().submit(new Command.Edit(writer.actor(), List.of(write)).withKey(key));
         return ((Result.Edited) result).outcomes().getFirst();
     }
 

@@ -3,7 +3,6 @@ package org.tamberlane.admin.campaigns;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.file.Row;
@@ -72,9 +71,9 @@ final class Planned implements BulkPlan.Checked {
     }
 
     /** Call it once. The row then lets go of the stored campaign, which the books are about to replace. */
-    CampaignWrite takeWrite() {
-        CampaignWrite write = change().write();
+    Change takeChange() {
+        Change taken = change();
         change = null;
-        return write;
+        return taken;
     }
 }

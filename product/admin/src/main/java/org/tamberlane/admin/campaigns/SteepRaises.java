@@ -19,13 +19,13 @@ final class SteepRaises {
     private SteepRaises() {}
 
     /** Throws a problem that names them, if there are any. */
-    static void refuse(List<Planned> plan) {
+    static void refuse(List<Planned> plan, String consequence) {
         long count = plan.stream().flatMap(SteepRaises::of).count();
         if (count > 0) {
             ArrayNode listed = Json.MAPPER.createArrayNode();
             plan.stream().flatMap(SteepRaises::of).limit(MAX_LISTED).forEach(raise -> listed.add(raise.json()));
-            String detail = "%d %s would rise more than tenfold, so nothing was changed"
-                    .formatted(count, count == 1 ? "amount" : "amounts");
+            String detail = "%d %s would rise more than tenfold, so %s"
+                    .formatted(count, count == 1 ? "amount" : "amounts", consequence);
             throw new Problem(Problem.Status.CONFLICT, detail)
                     .with("error_count", count)
                     .with("errors", listed);

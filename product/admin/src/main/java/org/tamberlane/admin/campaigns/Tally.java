@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Reply;
+import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.json.Json;
 
 /** How many rows of a bulk edit came to each end. */
@@ -55,6 +56,16 @@ final class Tally {
             case RECALL, UPDATE -> updated++;
             case NONE -> unchanged++;
         }
+    }
+
+    /** What the books made of a row that they stored. Another write may have made the same change first. */
+    void add(WriteOutcome stored) {
+        add(
+                switch (stored.kind()) {
+                    case CREATED -> Change.Kind.CREATE;
+                    case UPDATED -> Change.Kind.UPDATE;
+                    default -> Change.Kind.NONE;
+                });
     }
 
     synchronized int rows() {

@@ -45,8 +45,8 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
         String body = Json.MAPPER
                 .createObjectNode()
                 .put("enabled", enabled)
-                .put("region", region)
                 .put("exchange", exchange)
+                .put("region", region)
                 .toString();
         Future<?> warning = warnUnlessConfirmed("The switch");
         try {
@@ -64,5 +64,8 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
         out.println(state.path("enabled").asBoolean() ? "Bidding is on." : "Bidding is stopped everywhere.");
         state.path("stopped_regions").forEach(name -> out.println("Stopped in region " + name.asText() + "."));
         state.path("stopped_exchanges").forEach(name -> out.println("Stopped for exchange " + name.asText() + "."));
+        if (state.path("shards_differ").asBoolean()) {
+            out.println("Some shards have not stopped, and their campaigns may be bidding. Stop or start again.");
+        }
     }
 }

@@ -3,17 +3,18 @@ package org.tamberlane.admin.fleet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Sender;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.books.command.Command.Switch;
 import org.tamberlane.books.command.Command.Switch.Scope;
 import org.tamberlane.campaign.json.Fields;
@@ -26,7 +27,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.RegionConfig;
 
 /** The stop switches: one for the fleet, and one for each region and exchange. Every shard keeps its own copy. */
-public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
+public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls, Supplier<FleetConfig> fleet) {
     private static final Logger LOG = LoggerFactory.getLogger(BiddingRoutes.class);
 
     /** Every permit names them. */
@@ -34,30 +35,26 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/bidding", this::send),
+                Route.get("/v1/bidding", call -> send(call, switches.read())),
                 new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn));
     }
 
     private void turn(Call call) throws IOException {
+        var sender = new Sender(call, stalls);
         ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
-        Switch once = turn.withKey(EditKeys.of(call, json));
+        Switch once = turn.withKey(EditKeys.of(call, json, shards.all().getFirst()));
         if (turn.stopped()
                 && turn.scope() != Scope.EVERYTHING
-                && stops().stream().map(turn::applyTo).anyMatch(BiddingRoutes::namesTooMany)) {
+                && switches.onThisNode().stream().map(turn::applyTo).anyMatch(BiddingRoutes::namesTooMany)) {
             throw new Problem(
                     Problem.Status.FULL,
                     "at most " + MOST_STOPS
                             + " regions and exchanges can be stopped; start those that have left the fleet file");
         }
-        shards.onEach(shard -> shard.submit(once));
+        List<Stops> afterwards = switches.turn(once, sender);
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
-        if (shards.all().stream().allMatch(Shard::hearsLeader)) {
-            send(call);
-        } else {
-            // The turn is made, and must not look refused for want of a read.
-            send(call, stops().stream().map(turn::applyTo).toList());
-        }
+        send(call, afterwards);
     }
 
     private static boolean namesTooMany(Stops stops) {
@@ -86,33 +83,26 @@ public record BiddingRoutes(Shards shards, Supplier<FleetConfig> fleet) {
     /** A name that has left the configuration can still be started. */
     private String known(Value value, List<String> configured, Function<Stops, List<String>> stopped) {
         String name = value.line();
-        if (!configured.contains(name) && stops().stream().map(stopped).noneMatch(names -> names.contains(name))) {
+        if (!configured.contains(name)
+                && switches.onThisNode().stream().map(stopped).noneMatch(names -> names.contains(name))) {
             throw value.mustBe("one of " + String.join(", ", configured));
         }
         return name;
     }
 
-    private void send(Call call) throws IOException {
-        shards.catchUp();
-        send(call, stops());
-    }
-
-    /** If a failed call left the shards apart, a switch shows as stopped only where all of them have stopped it. */
+    /** Shards that are apart, as only an earlier format leaves them, show as stopped wherever one of them is. */
     private static void send(Call call, List<Stops> stops) throws IOException {
         ObjectNode json =
-                Json.MAPPER.createObjectNode().put("enabled", !stops.stream().allMatch(Stops::everything));
-        inAll(stops, Stops::regions).forEach(json.putArray("stopped_regions")::add);
-        inAll(stops, Stops::exchanges).forEach(json.putArray("stopped_exchanges")::add);
+                Json.MAPPER.createObjectNode().put("enabled", stops.stream().noneMatch(Stops::everything));
+        inAny(stops, Stops::regions).forEach(json.putArray("stopped_regions")::add);
+        inAny(stops, Stops::exchanges).forEach(json.putArray("stopped_exchanges")::add);
+        if (stops.stream().distinct().count() > 1) {
+            json.put("shards_differ", true);
+        }
         call.reply().json(200, json);
     }
 
-    private List<Stops> stops() {
-        return shards.onEach(shard -> shard.read(books -> books.reports().stops()));
-    }
-
-    private static Iterable<String> inAll(List<Stops> stops, Function<Stops, List<String>> stopped) {
-        var names = new TreeSet<>(stopped.apply(stops.getFirst()));
-        stops.forEach(ofShard -> names.retainAll(stopped.apply(ofShard)));
-        return names;
+    private static Stream<String> inAny(List<Stops> stops, Function<Stops, List<String>> stopped) {
+        return stops.stream().map(stopped).flatMap(List::stream).distinct().sorted();
     }
 }

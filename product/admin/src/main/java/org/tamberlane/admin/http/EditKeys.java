@@ -2,24 +2,43 @@ package org.tamberlane.admin.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import java.security.SecureRandom;
 import java.util.UUID;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.wire.Format;
 
 /** The keys by which the books tell a repeated edit from a new one. None is zero. */
 public final class EditKeys {
     public static final String HEADER = "Idempotency-Key";
 
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final ObjectWriter SORTED = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
 
     private EditKeys() {}
 
     /** The same at every node, if the same caller sends the same request under the same {@link #HEADER}. */
-    public static long of(Call call, JsonNode body) {
-        return call.header(HEADER)
-                .map(key -> String.join("\n", key, call.actor(), call.request().method(), body.toString()))
-                .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits())
-                .orElseGet(EditKeys::fresh);
+    public static long of(Call call, JsonNode body, Shard shard) throws JsonProcessingException {
+        String header = call.header(HEADER).orElse(null);
+        if (header == null) {
+            return fresh();
+        }
+        // Nodes of earlier formats go by the fields' order, and the books remember their keys past the upgrade.
+        long asSent = of(call, header, body.toString());
+        long sorted = of(call, header, SORTED.writeValueAsString(body));
+        boolean goesByOrder = sorted == asSent
+                || shard.read(books -> books.state().timeline().format() < Format.ORDERED_EDITS
+                        || books.state().knowsKey(asSent));
+        return goesByOrder ? asSent : sorted;
+    }
+
+    private static long of(Call call, String header, String body) {
+        String text = String.join("\n", header, call.actor(), call.request().method(), body);
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
     }
 
     public static long fresh() {

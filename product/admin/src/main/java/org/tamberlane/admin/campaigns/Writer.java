@@ -1,0 +1,51 @@
+package org.tamberlane.admin.campaigns;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.http.Sender;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Freshness;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
+
+/** Takes one call's changes to the log, where they can commit only soon after their sender was last seen waiting. */
+record Writer(Sender sender) {
+    /** In ledger time, which stands still in an outage. It covers a replica's lag and the way from the furthest region. */
+    private static final long FRESH_MILLIS = 1_000;
+
+    /** A slow ledger gets longer with each attempt, up to the time that a commit is waited for. */
+    private static final long MOST_FRESH_MILLIS = 10_000;
+
+    String actor() {
+        return sender.actor();
+    }
+
+    /**
+     * Returns an outcome for each change.
+     *
+     * @param overtaken they have yielded to other writes once, and must not be kept out for ever
+     */
+    List<WriteOutcome> commit(
+            Shard shard, Function<Command, Result> submit, List<Change> changes, long key, boolean overtaken) {
+        boolean harmless = changes.stream().allMatch(Change::isHarmless);
+        boolean yields = !overtaken || harmless;
+        var edit = new Command.Edit(
+                        actor(),
+                        changes.stream().map(change -> change.write(yields)).toList())
+                .withKey(key);
+        long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
+        long freshMillis = FRESH_MILLIS;
+        for (long startNanos = System.nanoTime(); ; Editor.checkPatience(startNanos)) {
+            sender.requireWaiting(harmless);
+            Result result = submit.apply(edit.with(new Freshness(seenMillis + freshMillis, yields)));
+            if (!(result instanceof Result.Late late)) {
+                return ((Result.Edited) result).outcomes();
+            }
+            seenMillis = late.ledgerMillis();
+            long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+            freshMillis = Math.min(FRESH_MILLIS + 2 * tookMillis, MOST_FRESH_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package org.tamberlane.admin.http;
+
+import java.time.Duration;
+import org.tamberlane.admin.UnavailableException;
+
+/**
+ * Whoever sent a write. While they wait for its answer, it may override whatever this node has read. Once they may have
+ * given up, that could be something which they, or others, have had confirmed since.
+ */
+public final class Sender {
+    /** A cut is made within this long of its arrival, whether or not anyone waits. */
+    private static final long CUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Call call;
+    private final Stalls stalls;
+    private final long readNanos;
+
+    /** Make it as soon as the call arrives. */
+    public Sender(Call call, Stalls stalls) {
+        this.call = call;
+        this.stalls = stalls;
+        this.readNanos = stalls.nowNanos();
+    }
+
+    public String actor() {
+        return call.actor();
+    }
+
+    /**
+     * Throws unless the write may go on. Ask after reading what it would override.
+     *
+     * @param harmless it only creates, cuts, pauses or stops
+     */
+    public void requireWaiting(boolean harmless) {
+        if (harmless && stalls.nowNanos() - readNanos < CUT_NANOS && !stalls.heldUp(readNanos)) {
+            return;
+        }
+        if (call.request().hasClientLeft()) {
+            throw new UnavailableException("the caller has closed its connection, so the edit was given up");
+        }
+        // A proxy, or a broken network, keeps a connection open that the sender has left.
+        if (!harmless && stalls.heldUp(readNanos)) {
+            throw new UnavailableException("this node stood still, so the edit may be older than others");
+        }
+    }
+}

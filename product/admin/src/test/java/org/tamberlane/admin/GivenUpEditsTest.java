@@ -1,0 +1,171 @@
+package org.tamberlane.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tamberlane.books.command.Command;
+
+/** A request that nobody waits for any more, and what was confirmed since it was sent. */
+@Timeout(60)
+class GivenUpEditsTest extends ApiTest {
+    private static final String CUT = "{\"daily_budget\": 5, \"status\": \"paused\"}";
+
+    private MemoryShard shard;
+
+    record Request(String line, String type, String body) {
+        String head() {
+            return "%s HTTP/1.1\r\nContent-Type: %s\r\nContent-Length: %d".formatted(line, type, body.length());
+        }
+    }
+
+    static Stream<Request> edits() {
+        return Stream.of(
+                new Request("PATCH /v1/campaigns/a", "application/json", "{\"daily_budget\": 900}"),
+                new Request("PATCH /v1/campaigns/a", "application/json", "{\"daily_budget\": 50}"),
+                new Request(
+                        "PUT /v1/campaigns/a",
+                        "application/json",
+                        campaign("a").put("bid_cpm", 3).toString()),
+                new Request("PATCH /v1/campaigns", "text/csv", "id,daily_budget\na,900"),
+                new Request("PATCH /v1/campaigns", "text/csv", "id,daily_budget\na,50"),
+                new Request(
+                        "POST /v1/campaigns",
+                        "application/x-ndjson",
+                        campaign("a").put("bid_cpm", 3).toString()));
+    }
+
+    @BeforeEach
+    void create() {
+        api.put(campaign("a")).expect(201);
+        shard = api.shardOf("a");
+        shard.catchUp();
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneThatIsReadOnlyAfterItsSenderLeftUndoesNoCut(Request request) throws IOException {
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try (Socket socket = send(request)) {
+            socket.shutdownOutput();
+            awake.complete(true);
+            assertThat(status(socket)).isEqualTo(503);
+        }
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneThatIsOvertakenOnItsWayToTheLogUndoesNoCut(Request request) throws IOException {
+        assertThat(giveUpAtTheFirstWrite(request, () -> api.patch("a", CUT).expect(200)))
+                .isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void aLateResumeDoesNotUndoAPauseThatChangedNothing() throws IOException {
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        var resume = new Request("PATCH /v1/campaigns/a", "application/json", "{\"status\": \"active\"}");
+        assertThat(giveUpAtTheFirstWrite(resume, () -> {
+                    passSeconds(2);
+                    api.patch("a", CUT).expect(200);
+                }))
+                .isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneWhoseSenderWaitsIsMadeThoughItIsLateAndOvertaken(Request request) throws IOException {
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            api.patch("a", CUT).expect(200);
+            passSeconds(5);
+        };
+        try (Socket socket = send(request)) {
+            assertThat(status(socket)).isEqualTo(200);
+        }
+        assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("3");
+    }
+
+    @Test
+    void aCutIsMadeThoughItsSenderDoesNotWait() throws IOException {
+        try (Socket socket = send(new Request("PATCH /v1/campaigns/a", "application/json", CUT))) {
+            socket.shutdownOutput();
+            assertThat(status(socket)).isEqualTo(200);
+        }
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void aStartThatIsReadOnlyAfterItsSenderLeftUndoesNoStop() throws IOException {
+        api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try (Socket socket = send(new Request("PUT /v1/bidding", "application/json", "{\"enabled\": true}"))) {
+            socket.shutdownOutput();
+            awake.complete(true);
+            assertThat(status(socket)).isEqualTo(503);
+        }
+        assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    /** Returns the status that the request gets in the end. */
+    private int giveUpAtTheFirstWrite(Request request, Runnable meanwhile) throws IOException {
+        var writing = new CompletableFuture<Boolean>();
+        var awake = new CompletableFuture<Boolean>();
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            writing.complete(true);
+            awake.join();
+        };
+        try (Socket socket = send(request)) {
+            writing.join();
+            socket.shutdownOutput();
+            meanwhile.run();
+            awake.complete(true);
+            return status(socket);
+        } finally {
+            awake.complete(true);
+        }
+    }
+
+    private void passSeconds(int seconds) {
+        shard.catchUp();
+        long fromMillis = shard.read(books -> books.state().timeline().ledgerMillis());
+        for (int i = 0; i < seconds; i++) {
+            shard.commit(new Command.Step(fromMillis + i * 1_000L, 1_000));
+        }
+    }
+
+    private Socket send(Request request) throws IOException {
+        Socket socket = api.ask(request.head());
+        socket.getOutputStream().write(request.body().getBytes(UTF_8));
+        return socket;
+    }
+
+    private static int status(Socket socket) throws IOException {
+        String line = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+        return Integer.parseInt(line.substring(9, 12));
+    }
+
+    private String stored() {
+        var stored = api.get("/v1/campaigns/a");
+        return stored.text("daily_budget") + " " + stored.text("status");
+    }
+}

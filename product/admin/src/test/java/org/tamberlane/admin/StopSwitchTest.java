@@ -1,0 +1,145 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.Command;
+
+/** Turns of the stop switch that race, or reach only one of the two shards. */
+@Timeout(60)
+class StopSwitchTest extends ApiTest {
+    private static final String KEY = "Idempotency-Key";
+
+    static Stream<Arguments> races() {
+        return Stream.of("", ", \"region\": \"east\"", ", \"exchange\": \"one\"")
+                .flatMap(scope -> Stream.of(true, false)
+                        .flatMap(first -> Stream.of(0, 1).map(shard -> Arguments.of(scope, first, shard))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("races")
+    void aStopAndAStartThatRaceLeaveTheShardsAlike(String scope, boolean firstEnables, int slowShard) {
+        api.call("PUT", "/v1/bidding", body(!firstEnables, scope)).expect(200);
+        MemoryShard slow = api.shards.get(slowShard);
+        MemoryShard quick = api.shards.get(1 - slowShard);
+        int before = quick.submitted.size();
+        slow.beforeSubmit = _ -> {
+            slow.beforeSubmit = _ -> {};
+            await().until(() -> quick.submitted.size() > before);
+            api.call("PUT", "/v1/bidding", body(!firstEnables, scope)).expect(200);
+        };
+
+        api.call("PUT", "/v1/bidding", body(firstEnables, scope)).expect(200);
+
+        assertThat(stopped().getFirst()).isEqualTo(stopped().getLast());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aStopThatReachedOneShardReachesTheOtherByItself(int reached) {
+        failIn(1 - reached, 0);
+        turn(false).expect(503);
+        heal();
+        assertThat(stopped().get(reached)).isTrue();
+
+        api.api.start();
+        try {
+            await().until(() -> stopped().equals(List.of(true, true)));
+        } finally {
+            api.api.stop();
+        }
+    }
+
+    @Test
+    void aReadNeverSaysOnWhileAShardIsStopped() {
+        api.shards.getLast().commit(new Command.Switch(Command.Switch.Scope.EVERYTHING, "", true));
+
+        assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
+        assertThat(stopped()).containsOnly(true);
+
+        turn(true).expect(200);
+        assertThat(stopped()).containsOnly(false);
+    }
+
+    @Test
+    void aStartThatIsHeldUpDoesNotUndoAStopThatChangedNothing() {
+        turn(false).expect(200);
+        var confirmed = new CompletableFuture<Boolean>();
+        var first = new AtomicInteger();
+        api.shards.forEach(shard -> shard.beforeSubmit = command -> {
+            if (command instanceof Command.Switch turn && !turn.stopped()) {
+                if (first.getAndIncrement() == 0) {
+                    confirmed.complete(turn(false).status() == 200);
+                }
+                confirmed.join();
+            }
+        });
+
+        assertThat(turn(true).expect(200).text("enabled")).isEqualTo("false");
+
+        assertThat(confirmed).isCompletedWithValue(true);
+        assertThat(stopped()).containsOnly(true);
+    }
+
+    @Test
+    void theRepeatOfAHalfMadeStopDoesNotUndoALaterStart() {
+        failIn(1, 0);
+        turn(false, KEY, "k").expect(503);
+        heal();
+        turn(true).expect(200);
+
+        assertThat(turn(false, KEY, "k").expect(200).text("enabled")).isEqualTo("true");
+        assertThat(stopped()).containsOnly(false);
+    }
+
+    @Test
+    void theRepeatOfAHalfMadeStartDoesNotUndoALaterStop() {
+        turn(false).expect(200);
+        failIn(1, 1);
+        turn(true, KEY, "k").expect(503);
+        heal();
+        assertThat(stopped()).containsExactly(false, true);
+        turn(false).expect(200);
+
+        assertThat(turn(true, KEY, "k").expect(200).text("enabled")).isEqualTo("false");
+        assertThat(stopped()).containsOnly(true);
+    }
+
+    private void failIn(int shard, int afterCommands) {
+        var left = new AtomicInteger(afterCommands);
+        api.shards.get(shard).beforeSubmit = _ -> {
+            if (left.getAndDecrement() <= 0) {
+                throw new UnavailableException("there is no leader");
+            }
+        };
+    }
+
+    private void heal() {
+        api.shards.forEach(shard -> shard.beforeSubmit = _ -> {});
+    }
+
+    private TestApi.Answer turn(boolean enabled, String... headers) {
+        return api.call("PUT", "/v1/bidding", body(enabled, ""), headers);
+    }
+
+    private static String body(boolean enabled, String scope) {
+        return "{\"enabled\": " + enabled + scope + "}";
+    }
+
+    private List<Boolean> stopped() {
+        api.shards.forEach(Shard::catchUp);
+        return api.shards.stream()
+                .map(shard -> shard.read(books -> books.reports().stops().stops("east", "one")))
+                .toList();
+    }
+}
