@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FollowerTest {
     private static final String SELF = "follower";
     private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
+    private static final String APPENDING = "RaftServerImpl.appendEntries";
     private static final Duration A_WHILE = Duration.ofMillis(500);
 
     private final CompletableFuture<Void> diskWakes = new CompletableFuture<>();
@@ -42,6 +45,7 @@ class FollowerTest {
     void stop() {
         diskWakes.complete(null);
         CodeInjectionForTesting.remove(LOG_WRITER);
+        CodeInjectionForTesting.remove(APPENDING);
         stopAlone();
     }
 
@@ -65,6 +69,24 @@ class FollowerTest {
         await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 1);
 
         assertWaitsForDisk(c.append(2, at(1, 0), -1, 21));
+    }
+
+    /** After kill -9 it may be in the page cache alone. */
+    @Test
+    void theLogThatAReplicaFindsIsSyncedBeforeItIsCounted(@TempDir Path folder) throws Exception {
+        assertSucceeds(b.append(1, null, -1, 10));
+        stopAlone();
+
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            startAlone();
+            recording.dump(folder.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(folder.resolve("syncs.jfr")))
+                .map(event -> String.valueOf(event.getString("path")))
+                .anyMatch(path -> path.startsWith(cluster.disk(SELF).toString()) && path.endsWith("log_inprogress_0"));
     }
 
     @Test
@@ -151,6 +173,19 @@ class FollowerTest {
         });
     }
 
+    /** It waits for the disk, and for the end of any candidacy. All shards' messages arrive on one thread. */
+    @Test
+    void anAppendThatBeginsATermHoldsUpNoOtherMessage() {
+        stallAt(APPENDING);
+        var first = b.append(1, null, -1, 10);
+        await().atMost(PATIENCE).until(() -> diskWakes.getNumberOfDependents() > 0);
+
+        assertThat(c.getsPreVote(0, at(1, 0))).isTrue();
+
+        diskWakes.complete(null);
+        assertSucceeds(first);
+    }
+
     private void assertWaitsForDisk(CompletableFuture<AppendEntriesReplyProto> reply) throws InterruptedException {
         Thread.sleep(A_WHILE);
         assertThat(reply).isNotDone();
@@ -172,13 +207,17 @@ class FollowerTest {
 
     private void restartWithStalledDisk() throws IOException {
         stopAlone();
-        CodeInjectionForTesting.put(LOG_WRITER, (replica, _, _) -> {
+        stallAt(LOG_WRITER);
+        startAlone();
+    }
+
+    private void stallAt(String pointInRatis) {
+        CodeInjectionForTesting.put(pointInRatis, (replica, _, _) -> {
             if (SELF.equals(String.valueOf(replica))) {
                 diskWakes.join();
             }
             return true;
         });
-        startAlone();
     }
 
     private void startAlone() throws IOException {
