@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.ClientId;
@@ -28,9 +30,13 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.gate.Lineage;
+import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 import org.tamberlane.consensus.transport.GuardedTransport;
+import org.tamberlane.consensus.transport.OriginHeaders;
 import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
 
@@ -49,6 +55,7 @@ public final class Replica<R> implements Closeable {
     private final RaftServer server;
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
+    private final List<ShardGuard> guards = new ArrayList<>();
     private final Map<String, Prober> probersByPeer = new TreeMap<>();
     private final Thread watch;
     private volatile boolean running;
@@ -60,11 +67,11 @@ public final class Replica<R> implements Closeable {
      */
     public Replica(ReplicaSettings settings, List<? extends ReplicatedState<R>> shards, Consumer<Throwable> onFailure)
             throws IOException {
-        List<ShardGuard> guards = new ArrayList<>();
         this.settings = settings;
         this.onFailure = onFailure;
         RaftProperties properties = RatisSettings.of(settings);
-        transport = new GuardedTransport(settings);
+        Lineage lineage = openLineage(shards.size());
+        transport = new GuardedTransport(settings, new OriginHeaders(lineage, this::fail));
         // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
         RaftServerConfigKeys.setStorageDir(properties, List.of());
         server = RaftServer.newBuilder()
@@ -83,7 +90,7 @@ public final class Replica<R> implements Closeable {
             RaftServer.Division division = server.getDivision(folder.groupId());
             ShardGuard guard =
                     new ShardGuard(division, folder, settings.members().size(), machine::isWhole);
-            logs.add(new ReplicatedLog<>(division, machine, guard, settings));
+            logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
             guards.add(guard);
         }
         running = true;
@@ -94,7 +101,16 @@ public final class Replica<R> implements Closeable {
         watch = Thread.ofPlatform().name("raft-watch").daemon().start(this::watchRaft);
     }
 
-    /** Declares that this replica's empty logs are a new cluster's. Without that, a replica only ever joins one. */
+    /**
+     * Begins to prepare an unused disk for a new cluster, which only disks of the same seed can found together.
+     *
+     * @param seed says what the logs will start from
+     */
+    public static void prepare(Path directory, String name, String seed) throws IOException {
+        new OriginFile(directory).write(Origin.prepared(seed, name, new SecureRandom().nextLong()));
+    }
+
+    /** Ends {@link #prepare}. Declares that this replica's empty logs are a new cluster's. Without that, a replica only ever joins one. */
     public static void found(Path directory, int shards) throws IOException {
         for (int shard = 0; shard < shards; shard++) {
             new ShardFolder(directory, shard).markWitness();
@@ -102,8 +118,8 @@ public final class Replica<R> implements Closeable {
     }
 
     /**
-     * Starts a shard's log from a saved state instead of from nothing. Every founder must give the same state and term,
-     * and then call {@link #found}.
+     * Starts a shard's log from a saved state instead of from nothing. It comes between {@link #prepare}, whose seed must
+     * stand for the state and the term, and {@link #found}.
      */
     public static void seed(Path directory, int shard, long term, ReplicatedState.Snapshot state) throws IOException {
         ShardFolder folder = new ShardFolder(directory, shard);
@@ -146,6 +162,31 @@ public final class Replica<R> implements Closeable {
                                 .setAddress(member.getValue())
                                 .build())
                         .toList();
+    }
+
+    private Lineage openLineage(int shards) throws IOException {
+        var file = new OriginFile(settings.directory());
+        Origin origin = file.read();
+        if (origin.stage() == Origin.Stage.PREPARED
+                && !IntStream.range(0, shards)
+                        .allMatch(shard -> new ShardFolder(settings.directory(), shard).isWitness())) {
+            throw new IOException("The init or restore of " + settings.directory()
+                    + " did not finish. Empty the data folder, and run it again");
+        }
+        file.write(origin);
+        return new Lineage(origin, settings.members().size(), new Lineage.Disk() {
+            @Override
+            public void save(Origin settled) throws IOException {
+                file.write(settled);
+            }
+
+            @Override
+            public void disown() throws IOException {
+                for (ShardGuard guard : guards) {
+                    guard.disown();
+                }
+            }
+        });
     }
 
     private ShardMachine<R> loadOrSetAside(ShardFolder folder, ReplicatedState<R> state) throws IOException {

@@ -25,6 +25,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One shard's log, as one replica sees it. Safe for any thread. */
@@ -40,13 +41,20 @@ public final class ReplicatedLog<R> {
     private final RaftServer.Division division;
     private final ShardMachine<R> machine;
     private final ShardGuard guard;
+    private final Lineage lineage;
     private final ReplicaSettings settings;
     private final ClientId clientId = ClientId.randomId();
 
-    ReplicatedLog(RaftServer.Division division, ShardMachine<R> machine, ShardGuard guard, ReplicaSettings settings) {
+    ReplicatedLog(
+            RaftServer.Division division,
+            ShardMachine<R> machine,
+            ShardGuard guard,
+            Lineage lineage,
+            ReplicaSettings settings) {
         this.division = division;
         this.machine = machine;
         this.guard = guard;
+        this.lineage = lineage;
         this.settings = settings;
     }
 
@@ -131,6 +139,7 @@ public final class ReplicatedLog<R> {
     /** Ends the wait for peers on an operator's word that this disk was not rolled back. */
     public void vouch() throws IOException {
         guard.vouch();
+        lineage.vouch();
     }
 
     /** Calls an election now, for a leader that seems to be lost. If it is not, that costs a change of leader. */
@@ -166,7 +175,8 @@ public final class ReplicatedLog<R> {
     }
 
     public String pollProgress() {
-        return guard.pollProgress();
+        return guard.pollProgress()
+                + lineage.obstacle().map(why -> ", and " + why).orElse("");
     }
 
     public long lastIndex() {

@@ -32,7 +32,7 @@ final class Puppet implements AutoCloseable {
     private final ManagedChannel channel;
     private final RaftRpcRequestProto envelope;
 
-    Puppet(TestCluster cluster, String name, String to) {
+    Puppet(TestCluster cluster, String name, String to) throws IOException {
         channel = cluster.dial(to);
         envelope = RaftRpcRequestProto.newBuilder()
                 .setRequestorId(RaftPeerId.valueOf(name).toByteString())

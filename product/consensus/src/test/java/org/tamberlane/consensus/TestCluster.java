@@ -26,10 +26,14 @@ import javax.net.ssl.TrustManagerFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.MetadataUtils;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 import org.tamberlane.command.Ports;
+import org.tamberlane.consensus.storage.OriginFile;
+import org.tamberlane.consensus.transport.OriginHeaders;
 
 /** Five replicas, a to e, of one shard in this process, on real sockets and files. */
 final class TestCluster implements AutoCloseable {
@@ -71,6 +75,7 @@ final class TestCluster implements AutoCloseable {
 
     TestCluster found() throws IOException {
         for (String name : ALL) {
+            Replica.prepare(disk(name), name, "nothing");
             Replica.found(disk(name), 1);
         }
         return this;
@@ -99,8 +104,12 @@ final class TestCluster implements AutoCloseable {
                 .forEach(CompletableFuture::join);
     }
 
-    ManagedChannel dial(String name) {
+    /** As one of the replica's own history. */
+    ManagedChannel dial(String name) throws IOException {
+        var origin = new Metadata();
+        origin.put(OriginHeaders.KEY, new OriginFile(disk(name)).read().encode());
         return NettyChannelBuilder.forTarget(members.get(name))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(origin))
                 .proxyDetector(_ -> null)
                 .sslContext(GrpcUtil.buildSslContextForClient(new GrpcTlsConfig(tls.keys(), tls.peers(), true)))
                 .build();

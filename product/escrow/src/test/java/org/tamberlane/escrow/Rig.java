@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
@@ -21,6 +22,7 @@ import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wire.Format;
 
 /** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
 final class Rig implements Wallet.Listener {
@@ -40,11 +42,13 @@ final class Rig implements Wallet.Listener {
 
     boolean grants = true;
     long term = 1;
+    long epoch;
 
     record Hop(String broker, boolean withLedger, Message message) {}
 
     private final Feed<Listing> listings = new Feed<>();
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
+    private final SplittableRandom random = new SplittableRandom(1);
     private long ledgerMillis;
 
     private final long bidNanoUsd;
@@ -54,8 +58,12 @@ final class Rig implements Wallet.Listener {
     }
 
     Rig(long bidNanoUsd) {
+        this(bidNanoUsd, Bid.UNTAGGED);
+    }
+
+    Rig(long bidNanoUsd, long epoch) {
         this.bidNanoUsd = bidNanoUsd;
-        var random = new SplittableRandom(1);
+        this.epoch = epoch;
         replica = new ReplicaEndpoint(
                 0,
                 "ledger",
@@ -74,6 +82,13 @@ final class Rig implements Wallet.Listener {
                 this,
                 random,
                 nowNanos);
+        startBrokers();
+        list(1, true);
+        // Long enough to settle on the first broker, whichever answered first.
+        run(5_000);
+    }
+
+    void startBrokers() {
         for (String name : List.of("a", "b")) {
             brokers.put(
                     name,
@@ -89,9 +104,6 @@ final class Rig implements Wallet.Listener {
                             random,
                             nowNanos));
         }
-        list(1, true);
-        // Long enough to settle on the first broker, whichever answered first.
-        run(5_000);
     }
 
     void list(int generation, boolean open) {
@@ -193,7 +205,7 @@ final class Rig implements Wallet.Listener {
                                     granted,
                                     page,
                                     more,
-                                    LedgerTerms.UNKNOWN));
+                                    new LedgerTerms(Format.RECORDS, 0, 0, 0, epoch, 0, 0, List.of())));
         }
     }
 

@@ -14,6 +14,7 @@ public final class Founding {
         DataDir dataDir = new DataDir(fleet.ledger(name).dataDir());
         dataDir.requireUnused();
         dataDir.claim(fleet.shards());
+        Replica.prepare(dataDir.log(), name, "an init");
         Replica.found(dataDir.log(), fleet.shards());
     }
 }

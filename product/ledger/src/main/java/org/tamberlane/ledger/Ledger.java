@@ -16,6 +16,7 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicaSettings;
+import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.history.HistoryFiles;
@@ -47,6 +48,7 @@ public final class Ledger implements Service {
     private static final Duration LEADERS_TURN = Duration.ofMillis(20);
 
     private final Replica<List<Result>> replica;
+    private final OriginFile origin;
     private final AdminApi admin;
     private final FormatUpgrade upgrade;
     private final List<HostedShard> shards = new ArrayList<>();
@@ -60,17 +62,18 @@ public final class Ledger implements Service {
         LedgerConfig self = node.self();
         DataDir dataDir = new DataDir(self.dataDir());
         dataDir.claim(node.fleet().shards());
+        origin = new OriginFile(dataDir.log());
         long startNanos = System.nanoTime();
         Peers peers = new Peers(node);
         List<ShardBooks> states = new ArrayList<>();
         for (int shard = 0; shard < node.fleet().shards(); shard++) {
             BlockLog winLog = new BlockLog(
                     new Segments(dataDir.wins(shard), Segments.WINS),
-                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_WINS),
+                    new PeerCopies(peers, origin, shard, PeerCall.Kind.FETCH_WINS),
                     onFailure);
             var history = new HistoryFiles(new BlockLog(
                     new Segments(dataDir.history(shard), Segments.HISTORY),
-                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_HISTORY),
+                    new PeerCopies(peers, origin, shard, PeerCall.Kind.FETCH_HISTORY),
                     onFailure));
             states.add(new ShardBooks(shard, node.fleet().shards(), winLog, history));
         }
@@ -140,9 +143,12 @@ public final class Ledger implements Service {
     }
 
     private byte[] answer(PeerCall call) throws IOException, InterruptedException {
-        return call.kind() == PeerCall.Kind.FORMATS
-                ? upgrade.answer()
-                : shards.get(call.shard()).answer(call);
+        return switch (call.kind()) {
+            case FORMATS -> upgrade.answer();
+            case FETCH_WINS, FETCH_HISTORY ->
+                PeerCopies.signed(shards.get(call.shard()).answer(call), origin);
+            default -> shards.get(call.shard()).answer(call);
+        };
     }
 
     private boolean leadsAny() {

@@ -24,7 +24,7 @@ import org.tamberlane.escrow.Terms;
 @Execution(ExecutionMode.CONCURRENT)
 class LedgerTest {
     private static final String[] ALL = {"a", "b", "c"};
-    private static final String CAMPAIGN = """
+    static final String CAMPAIGN = """
             {"advertiser": "acme", "daily_budget": "500", "bid_cpm": "2.50", "creatives":
              [{"id": "c1", "type": "banner", "sizes": ["300x250"], "markup": "<p>", "domain": "acme.example"}]}""";
 

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -42,7 +42,7 @@ final class TestFleet implements AutoCloseable {
     private final Path file;
     private final Map<String, String> portsByName = new HashMap<>();
     private final Map<String, Running> runningByName = new HashMap<>();
-    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final Map<String, Throwable> failures = new ConcurrentHashMap<>();
     private final HttpClient http = HttpClient.newHttpClient();
 
     private record Running(Node<LedgerConfig> node, Ledger ledger) {}
@@ -95,7 +95,10 @@ final class TestFleet implements AutoCloseable {
     void start(String... names) throws IOException {
         for (String name : names) {
             Node<LedgerConfig> node = new Node<>(file, config(), config().ledger(name));
-            runningByName.put(name, new Running(node, new Ledger(node, SNAPSHOT_EVERY_BYTES, failures::add)));
+            runningByName.put(
+                    name,
+                    new Running(
+                            node, new Ledger(node, SNAPSHOT_EVERY_BYTES, cause -> failures.putIfAbsent(name, cause))));
             node.serve();
         }
     }
@@ -120,6 +123,15 @@ final class TestFleet implements AutoCloseable {
 
     HostedShard shard(String name, int shard) {
         return runningByName.get(name).ledger().shard(shard);
+    }
+
+    /** Ends a node that has failed, as its process would end, and returns the cause. */
+    Throwable awaitFailure(String name) throws IOException {
+        await().atMost(PATIENCE).until(() -> failures.containsKey(name));
+        Running running = runningByName.remove(name);
+        running.ledger().close();
+        running.node().close();
+        return failures.remove(name);
     }
 
     void wipe(String... names) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
     private static final int CRASH_STATUS = 70;
+    private static final AtomicInteger EXIT_STATUS = new AtomicInteger();
 
     private final C self;
     private final ConfigWatch config;
@@ -85,6 +87,14 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     public static void crash(Throwable cause) {
         LOG.error("Stopping after an error: {}", cause.getMessage(), cause);
         Runtime.getRuntime().halt(CRASH_STATUS);
+    }
+
+    /** Drains as on SIGTERM, and then ends as after a {@link #crash}. For a node whose state is sound but of no more use. */
+    public static void drainAndFail(Throwable cause) {
+        if (EXIT_STATUS.getAndSet(CRASH_STATUS) != CRASH_STATUS) {
+            LOG.error("Stopping: {}", cause.getMessage());
+            Thread.ofPlatform().start(() -> Runtime.getRuntime().exit(CRASH_STATUS));
+        }
     }
 
     /** A new folder is for this user alone, since it will hold campaigns and wins. */
@@ -164,7 +174,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
         LOG.info("Stopped");
         // Without this, a JVM that was sent SIGTERM reports failure.
-        Runtime.getRuntime().halt(0);
+        Runtime.getRuntime().halt(EXIT_STATUS.get());
     }
 
     private static FileChannel lock(Path dataDir) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.notice.ThreadedSpool;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
+import org.tamberlane.escrow.lease.KnownEpoch;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -220,6 +221,8 @@ public final class Uplink implements AutoCloseable {
                 }
                 shard.receive(broker, message, System.nanoTime());
                 tickIfUnsettled();
+            } catch (KnownEpoch.ChangedException e) {
+                Node.drainAndFail(e);
             } catch (RuntimeException e) {
                 Node.crash(e); // A reply that was half applied may have left a recall out.
             }

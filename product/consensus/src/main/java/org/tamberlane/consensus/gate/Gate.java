@@ -75,6 +75,11 @@ public final class Gate {
         }
     }
 
+    /** The disk has lost its witness mark, before the replica talked to any peer. */
+    public synchronized void disown() {
+        witness = false;
+    }
+
     /** Whether the log is this member's own, and not the emptiness of a replaced disk. */
     public synchronized boolean isWitness() {
         return witness;

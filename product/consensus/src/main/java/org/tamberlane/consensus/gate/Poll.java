@@ -51,8 +51,12 @@ public final class Poll {
 
     public Poll(int members, long startNanos) {
         this.peers = members - 1;
-        this.needed = Math.min(peers, members - members / 2);
+        this.needed = peersNeeded(members);
         this.startNanos = startNanos;
+    }
+
+    static int peersNeeded(int members) {
+        return Math.min(members - 1, members - members / 2);
     }
 
     /** What to ask a peer now. */

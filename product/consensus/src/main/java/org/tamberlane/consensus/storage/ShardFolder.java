@@ -37,6 +37,10 @@ public final class ShardFolder implements Gate.Disk {
         return groupId;
     }
 
+    boolean exists() {
+        return Files.exists(root);
+    }
+
     public Path snapshots() {
         return root.resolve("sm");
     }
@@ -80,6 +84,11 @@ public final class ShardFolder implements Gate.Disk {
         Files.createDirectories(root);
         Files.write(witnessMark(), new byte[0]);
         Durable.sync(witnessMark());
+        syncNames();
+    }
+
+    public void unmarkWitness() throws IOException {
+        Files.deleteIfExists(witnessMark());
         syncNames();
     }
 

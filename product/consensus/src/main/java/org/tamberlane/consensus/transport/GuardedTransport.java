@@ -53,8 +53,10 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     private final EventLoopGroup loop = NettyUtils.newEventLoopGroup("raft", 1, true);
     private final GrpcTlsConfig tls;
     private final SslContext clientTls;
+    private final OriginHeaders origins;
 
-    public GuardedTransport(ReplicaSettings settings) {
+    public GuardedTransport(ReplicaSettings settings, OriginHeaders origins) {
+        this.origins = origins;
         this.settings = settings;
         this.tls = new GrpcTlsConfig(settings.tls().keys(), settings.tls().peers(), true);
         this.clientTls = GrpcUtil.buildSslContextForClient(tls);
@@ -70,7 +72,7 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     public Parameters install(RaftProperties properties) {
         RaftConfigKeys.Rpc.setType(properties, getRpcType());
         GrpcConfigKeys.TLS.setConf(parameters, tls);
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, new RaftPort(loop));
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, new RaftPort(loop, origins));
         parameters.put(getRpcType().name(), this, GuardedTransport.class);
         return parameters;
     }
@@ -144,7 +146,7 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     }
 
     private void addPeer(RaftPeerId id, String address) {
-        peersById.computeIfAbsent(id, _ -> new Peer(address, clientTls, loop));
+        peersById.computeIfAbsent(id, _ -> new Peer(address, clientTls, loop, origins.towards(id.toString())));
     }
 
     private Peer addressee(RaftRpcRequestProto request) {

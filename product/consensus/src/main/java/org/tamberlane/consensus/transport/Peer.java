@@ -13,6 +13,7 @@ import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProto
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceFutureStub;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ListenableFuture;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
+import org.apache.ratis.thirdparty.io.grpc.ClientInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
@@ -31,13 +32,14 @@ final class Peer {
 
     private boolean closed;
 
-    Peer(String address, SslContext tls, EventLoopGroup loop) {
+    Peer(String address, SslContext tls, EventLoopGroup loop, ClientInterceptor origins) {
         dialling = NettyChannelBuilder.forTarget(address)
                 .proxyDetector(_ -> null)
                 .sslContext(tls)
                 .channelType(NettyUtils.getSocketChannelClass(loop))
                 .eventLoopGroup(loop)
                 .directExecutor()
+                .intercept(origins)
                 .disableRetry()
                 // A fixed window, or gRPC would ping the peer after each answer to size it.
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW);

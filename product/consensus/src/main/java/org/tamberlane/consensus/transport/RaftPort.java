@@ -41,9 +41,11 @@ final class RaftPort implements GrpcServices.Customizer {
     private final Map<SocketAddress, ConnectionLimit.Place> placesByPeer = new ConcurrentHashMap<>();
 
     private final EventLoopGroup loop;
+    private final OriginHeaders origins;
 
     /** One thread accepts and closes, so that it can't get ahead of itself. */
-    RaftPort(EventLoopGroup loop) {
+    RaftPort(EventLoopGroup loop, OriginHeaders origins) {
+        this.origins = origins;
         this.loop = loop;
     }
 
@@ -63,6 +65,7 @@ final class RaftPort implements GrpcServices.Customizer {
                                 : null;
                     }
                 })
+                .intercept(origins)
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .addTransportFilter(new ServerTransportFilter() {
                     @Override

@@ -114,6 +114,12 @@ public final class ShardGuard {
         shunned = new Shunned(term, System.nanoTime() + time.toNanos());
     }
 
+    /** Makes a prepared disk count as an empty one. */
+    public void disown() throws IOException {
+        folder.unmarkWitness();
+        gate.disown();
+    }
+
     public String pollProgress() {
         return poll.progress();
     }

@@ -16,6 +16,8 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
+import org.apache.ratis.thirdparty.com.google.common.io.MoreFiles;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRows;
 import org.tamberlane.books.history.History;
@@ -38,6 +40,7 @@ public final class Backup {
     private static final String WINS = "wins";
     private static final String HISTORY = "history";
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final int DIGEST_DIGITS = 16;
     /** More elections than the lost cluster can have held, so that brokers prefer the restored one's leaders. */
     private static final long TERMS_SKIPPED = 1_000_000;
 
@@ -104,7 +107,7 @@ public final class Backup {
     }
 
     /** Prepares an unused data folder to found a cluster that starts from the backup. */
-    public static Manifest restore(Path file, DataDir dataDir, int shards) throws IOException {
+    public static Manifest restore(Path file, String node, DataDir dataDir, int shards) throws IOException {
         dataDir.requireUnused();
         Manifest manifest = verify(file);
         if (manifest.shards().size() != shards) {
@@ -112,6 +115,7 @@ public final class Backup {
                     "shards: the backup has " + manifest.shards().size() + ", and the fleet file " + shards);
         }
         dataDir.claim(shards);
+        Replica.prepare(dataDir.log(), node, "the backup of " + manifest.takenAt() + " (SHA-256 " + digest(file) + ")");
         try (ZipInputStream zip = open(file)) {
             for (ZipEntry entry = zip.getNextEntry(); !entry.getName().equals(MANIFEST); entry = zip.getNextEntry()) {
                 String name = entry.getName();
@@ -158,6 +162,10 @@ public final class Backup {
             }
             segments.sync();
         }
+    }
+
+    private static String digest(Path file) throws IOException {
+        return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().substring(0, DIGEST_DIGITS);
     }
 
     private static ZipInputStream open(Path file) throws IOException {

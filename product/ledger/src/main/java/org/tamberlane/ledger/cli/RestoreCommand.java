@@ -25,8 +25,8 @@ public final class RestoreCommand extends FoundingCommand {
     @Override
     String prepare(NodeOptions node) throws IOException {
         FleetConfig fleet = node.readConfig();
-        Manifest manifest =
-                Backup.restore(file, new DataDir(fleet.ledger(node.name()).dataDir()), fleet.shards());
+        Manifest manifest = Backup.restore(
+                file, node.name(), new DataDir(fleet.ledger(node.name()).dataDir()), fleet.shards());
         return """
                 %s is ready to found a cluster from %s.
                 Lost: every win and edit from %s to %s. Budgets will look that much less spent.

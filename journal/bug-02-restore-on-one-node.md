@@ -1,0 +1,24 @@
+# One restored node overruled four healthy ones
+
+**Found** by an independent tester, a model. A node lost its disk, and the operator ran `ledger restore` on it where the manual says to just start it.
+It led within 2 s. A young cluster was rolled back to the backup on every replica, and an older one stopped.
+
+**Cause.** A restore seeds its log a million terms ahead and marks it as a witness. Raft compares terms first, and nothing said that the seed and the live log were different histories.
+`ledger init` on one node made an empty log a witness in the same way, and a disk from before a restore stayed "catching up" for good.
+
+**Fix.** Each disk has an `Origin`. `init` and `restore` give it a seed (for a restore, the backup's time and digest) and a random mark. Prepared disks of one seed found a cluster
+together, and its history is named by their marks. Every call between replicas, and every answer, carries the origin as a gRPC header, and passes only between kin. Blocks of the win log that a peer supplies
+carry it too. A node stops once a majority is foreign to it, which a healthy majority never sees. `Lineage` has the rules. Folders and builds without an origin all count as one history, so an upgrade needs no step.
+
+**Ideas that failed on paper.**
+
+- The backup's digest alone, as the tester proposed. It can't tell two inits apart, or two restores of one file.
+- The origin in the poll alone. A node that was cut off during the restore never polls again, and the win log is fetched outside Raft.
+- One id that the founders agree on. That takes consensus before there is any. Sets of marks need none: any two founders have heard one peer in common, so "share a mark and disagree on none" is enough.
+- Adding late founders to the set. Two healthy nodes could then hold different marks for one name, and take each other for foreign. So the set is fixed, and a late founder joins as an empty disk does.
+- Stopping at the first foreign peer. One old disk would then stop a whole restore.
+
+**Tests.** `LineageTest` runs the rules in random orders. `OtherHistoryTest` makes the slips on real ledger nodes. `ops_restore_on_one_node` passes.
+
+**Cost.** A file `origin` in the data folder, and about 100 bytes on each Raft call, though not on each entry. A founding that lacks a node waits 2 s for it.
+Two ledgers that earlier releases founded or restored still can't be told apart, until one is restored by this release.

@@ -1,0 +1,143 @@
+package org.tamberlane.consensus.gate;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.gate.Origin.Stage;
+
+/**
+ * Settles a node's {@link Origin} from those of its peers, ahead of every shard's {@link Gate}.
+ *
+ * <ul>
+ *   <li>A prepared disk founds a cluster with as many peers of its seed as a {@link Poll} needs, or joins one that
+ *       counts it among its founders.
+ *   <li>An empty disk joins a history that so many peers have. So does a prepared one that missed the founding.
+ *   <li>A node that a majority is foreign to must stop. Short of that it waits, and talks to none of them.
+ * </ul>
+ */
+public final class Lineage {
+    /** How long enough founders wait for the rest. */
+    private static final long FOUNDING_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A peer that is not kin is asked several times in this. */
+    private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Each change is durable when its call returns. */
+    public interface Disk {
+        void save(Origin origin) throws IOException;
+
+        /** Takes back the witness marks of a prepared disk, which may be a member's second. */
+        void disown() throws IOException;
+    }
+
+    private record Heard(Origin origin, long nanos) {}
+
+    private final Disk disk;
+    private final int members;
+    private final Map<String, Heard> heardByPeer = new TreeMap<>();
+    private volatile Origin own;
+    private int needed;
+    private @Nullable Long enoughSinceNanos;
+
+    public Lineage(Origin own, int members, Disk disk) throws IOException {
+        this.own = own;
+        this.members = members;
+        this.disk = disk;
+        this.needed = Poll.peersNeeded(members);
+        if (members == 1 && own.stage() == Stage.PREPARED) {
+            found(List.of());
+        }
+    }
+
+    public Origin own() {
+        return own;
+    }
+
+    /** On an operator's word, a bare majority will do. */
+    public synchronized void vouch() {
+        needed = members / 2;
+    }
+
+    /** @throws IOException if the disk fails, or if this node must stop */
+    public synchronized void hear(String peer, Origin origin, long nowNanos) throws IOException {
+        heardByPeer.put(peer, new Heard(origin, nowNanos));
+        heardByPeer.values().removeIf(heard -> nowNanos - heard.nanos > MEMORY_NANOS);
+        List<Origin> heard = heardByPeer.values().stream().map(Heard::origin).toList();
+        // A ledger's last disks do not give way to nodes that have founded nothing.
+        long foreign = heard.stream()
+                .filter(each ->
+                        own.isForeignTo(each) && (own.stage() != Stage.FOUNDED || each.stage() == Stage.FOUNDED))
+                .count();
+        if (foreign > members / 2) {
+            throw new IOException("Most ledger nodes come from another founding, restore or backup: " + differences()
+                    + ". If theirs is the ledger to keep, empty this node's data folder and start it without init or"
+                    + " restore. To restore a backup, stop every ledger node, and restore the same file on each");
+        }
+        if (own.stage() != Stage.FOUNDED) {
+            settle(heard, nowNanos);
+        }
+    }
+
+    /** For the operator: the peers that this node can never work with, or that it has no history yet. */
+    public synchronized Optional<String> obstacle() {
+        if (heardByPeer.values().stream().anyMatch(heard -> own.isForeignTo(heard.origin))) {
+            return Optional.of("some peers come from another founding, restore or backup: " + differences());
+        }
+        return own.stage() == Stage.FOUNDED ? Optional.empty() : Optional.of("this node " + own.describe());
+    }
+
+    private void settle(List<Origin> heard, long nowNanos) throws IOException {
+        for (Origin origin : heard) {
+            if (origin.stage() == Stage.FOUNDED && !own.isForeignTo(origin)) {
+                if (own.sharesFounderWith(origin)) {
+                    become(origin);
+                    return;
+                }
+                if (heard.stream().filter(origin::isKinOf).count() >= needed) {
+                    if (own.stage() == Stage.PREPARED) {
+                        disk.disown();
+                    }
+                    become(origin);
+                    return;
+                }
+            }
+        }
+        List<Origin> founders = heard.stream()
+                .filter(each -> each.stage() == Stage.PREPARED && !own.isForeignTo(each))
+                .toList();
+        if (own.stage() != Stage.PREPARED || founders.size() < needed) {
+            enoughSinceNanos = null;
+            return;
+        }
+        if (enoughSinceNanos == null) {
+            enoughSinceNanos = nowNanos;
+        }
+        if (founders.size() == members - 1 || nowNanos - enoughSinceNanos >= FOUNDING_WAIT_NANOS) {
+            found(founders);
+        }
+    }
+
+    private void found(List<Origin> others) throws IOException {
+        Map<String, Long> founders = new HashMap<>(own.founders());
+        others.forEach(other -> founders.putAll(other.founders()));
+        become(new Origin(Stage.FOUNDED, own.seed(), founders));
+    }
+
+    private void become(Origin origin) throws IOException {
+        disk.save(origin);
+        own = origin;
+    }
+
+    private String differences() {
+        return heardByPeer.entrySet().stream()
+                .filter(peer -> own.isForeignTo(peer.getValue().origin))
+                .map(peer -> peer.getKey() + " " + peer.getValue().origin.describe())
+                .collect(Collectors.joining("; ", "this node " + own.describe() + ", apart from theirs; ", ""));
+    }
+}

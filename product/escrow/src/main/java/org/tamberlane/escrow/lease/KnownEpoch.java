@@ -1,0 +1,42 @@
+package org.tamberlane.escrow.lease;
+
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message.Reply;
+
+/**
+ * The books that a holder's listings and definitions came from. It keeps those from one lease to the next, and other
+ * books use the same campaign numbers and sequences for other things.
+ */
+public final class KnownEpoch {
+    /** The holder must stop. Nothing of the reply has been applied. */
+    public static final class ChangedException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        ChangedException(Reply reply, long known) {
+            super("shard " + reply.shard()
+                    + ": the ledger was restored or founded anew, or is another one. This node has"
+                    + " the campaigns of epoch " + known + ", and hears epoch "
+                    + reply.terms().epoch() + ". Start it again");
+        }
+    }
+
+    private boolean isKnown;
+    private long epoch = Bid.UNTAGGED;
+
+    /**
+     * Whether a reply may be applied. New books have no tag until they know the date, and no campaigns either, so such
+     * a reply may be a slow one of the known books.
+     *
+     * @throws ChangedException if it comes from other books
+     */
+    public boolean admits(Reply reply) {
+        long heard = reply.terms().epoch();
+        if (!isKnown) {
+            epoch = heard;
+            isKnown = heard != Bid.UNTAGGED || !reply.listings().isEmpty();
+        } else if (heard != epoch && heard != Bid.UNTAGGED) {
+            throw new ChangedException(reply, epoch);
+        }
+        return heard == epoch;
+    }
+}

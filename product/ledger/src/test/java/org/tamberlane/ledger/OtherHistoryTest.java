@@ -1,0 +1,103 @@
+package org.tamberlane.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** An operator's slips with {@code ledger init} and {@code ledger restore}. */
+@Execution(ExecutionMode.CONCURRENT)
+class OtherHistoryTest {
+    private static final String[] ALL = {"a", "b", "c"};
+    private static final String FOREIGN = "another founding, restore or backup";
+
+    private TestFleet fleet;
+    private Path folder;
+
+    @BeforeEach
+    void found(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        fleet = new TestFleet(folder, ALL);
+        for (String name : ALL) {
+            fleet.onDisk(name, "init");
+        }
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        fleet.close();
+    }
+
+    @Test
+    void aNodeThatIsRestoredOrFoundedInALiveClusterStops() throws Exception {
+        String backup = backUp("backup");
+        create("after-the-backup");
+        fleet.stop("c");
+
+        for (String[] slip : new String[][] {{"restore", backup}, {"init"}}) {
+            fleet.wipe("c");
+            fleet.onDisk("c", slip);
+            fleet.start("c");
+            assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN);
+        }
+
+        fleet.wipe("c");
+        fleet.start("c");
+        fleet.awaitReady(ALL);
+        for (String name : ALL) {
+            assertThat(fleet.json(name, "GET", "/v1/campaigns/after-the-backup", ""))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aNodeWithAnotherBackupOrADiskFromBeforeTheRestoreStops() throws Exception {
+        String older = backUp("older");
+        create("between");
+        String newer = backUp("newer");
+        fleet.stop(ALL);
+        Path disk = fleet.config().ledger("c").dataDir();
+        Path oldDisk = Files.move(disk, folder.resolve("old-disk"));
+        fleet.wipe(ALL);
+        for (String name : ALL) {
+            fleet.onDisk(name, "restore", name.equals("c") ? older : newer);
+        }
+
+        fleet.start(ALL);
+
+        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN).hasMessageContaining("the backup of 2");
+        assertThatThrownBy(() -> fleet.json("a", "GET", "/readyz", "")).hasMessageContaining("prepared to found");
+
+        fleet.wipe("c");
+        fleet.onDisk("c", "restore", newer);
+        fleet.start("c");
+        fleet.awaitReady(ALL);
+        fleet.stop("c");
+        fleet.wipe("c");
+        Files.move(oldDisk, disk);
+        fleet.start("c");
+
+        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN);
+        fleet.awaitReady("a", "b");
+    }
+
+    private void create(String campaign) throws Exception {
+        fleet.json("a", "PUT", "/v1/campaigns/" + campaign, LedgerTest.CAMPAIGN);
+    }
+
+    private String backUp(String name) throws Exception {
+        String file = folder.resolve(name).toString();
+        fleet.through("a", "backup", file);
+        return file;
+    }
+}
