@@ -3,11 +3,15 @@ package org.tamberlane.ledger.cli;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.command.UserError;
@@ -29,6 +33,27 @@ public final class BackupCommand extends AdminCommand {
 
     @Override
     protected void run(AdminClient client) throws IOException, InterruptedException {
+        // The lock's file stays, since a run that had opened a deleted one would lock nobody out.
+        Set<StandardOpenOption> options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try (FileChannel lock = FileChannel.open(Path.of(file + ".lock"), options, OWNER_ONLY)) {
+            if (!tryLock(lock)) {
+                throw new UserError("another backup is being saved to " + file + ", so this one was not begun");
+            }
+            save(client);
+        } catch (IOException e) {
+            throw new UserError("the backup failed: " + e, e);
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    private void save(AdminClient client) throws IOException, InterruptedException {
         Path unfinished = Path.of(file + ".unfinished");
         try (InputStream body = client.get("/v1/ledger/backup")) {
             Files.deleteIfExists(unfinished);
@@ -42,8 +67,6 @@ public final class BackupCommand extends AdminCommand {
             out().printf(
                             "%s holds all that was acknowledged before %s (%,d bytes).%n",
                             file, manifest.takenAt(), Files.size(file));
-        } catch (IOException e) {
-            throw new UserError("the backup failed: " + e, e);
         } finally {
             Files.deleteIfExists(unfinished);
         }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.UUID;
 import org.tamberlane.command.UserError;
 
 /** Reads and writes YAML files. JSON is YAML too. */
@@ -38,7 +39,7 @@ public final class Yaml {
 
     /** Replaces the file in one step, so that a node never reloads half of it. */
     public static void write(Path file, Object content) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+        Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
         MAPPER.writeValue(draft.toFile(), content);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
