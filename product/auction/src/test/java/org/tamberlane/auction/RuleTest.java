@@ -115,6 +115,8 @@ class RuleTest {
             'bidfloorcur':'EUR'  | {'id':'d','bidfloor':2}                           | 2.5
             'bidfloor':0         | {'id':'d','bidfloor':1,'bidfloorcur':'EUR'}       |
             'bidfloor':0         | {'id':'d','bidfloor':1.75,'at':3}                 | 1.75
+            'bidfloor':0         | {'id':'d','bidfloor':0,'at':3}                    |
+            'bidfloor':1         | {'id':'d','bidfloor':'0.00','at':3}               |
             'bidfloor':0         | {'id':'d','bidfloor':'cheap'}                     |
             'bidfloor':0         | {'id':'D'},{'id':'other'}                         |
             'bidfloor':0         | {'id':'e','bidfloor':3},{'id':'d'}                | 2.5

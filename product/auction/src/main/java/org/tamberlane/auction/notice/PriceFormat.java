@@ -26,7 +26,7 @@ public record PriceFormat(
     public static final long UNREADABLE = -4;
 
     private static final Pattern MACRO = Pattern.compile("[!-~&&[^\"\\\\&<>#]]{1,64}");
-    private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9.]+)(?:[eE]([+-]?[0-9]{1,2}))?");
+    private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9.]+)(?:[eE]([+-]?0*[0-9]{1,3}))?");
 
     public static final PriceFormat STANDARD = new PriceFormat("${AUCTION_PRICE}", PriceUnit.CPM, null);
 

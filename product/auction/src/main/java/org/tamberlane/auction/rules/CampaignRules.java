@@ -132,7 +132,11 @@ public final class CampaignRules {
         if (!meets(floor, fit)) {
             return false;
         }
-        if (deal.auctionType == Deal.FIXED_PRICE && floor > 0) {
+        if (deal.auctionType == Deal.FIXED_PRICE) {
+            // A bid of nothing would reserve nothing, and no budget would limit it.
+            if (floor == 0) {
+                return false;
+            }
             fit.cpmNanoUsd = floor;
         }
         return true;

@@ -30,7 +30,7 @@ public final class PriceFuzzer {
 
     /** -1 for anything but a price. */
     private static long expected(String text, PriceUnit unit) {
-        if (!text.matches("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,2})?")) {
+        if (!text.matches("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?0*[0-9]{1,3})?")) {
             return -1;
         }
         BigDecimal price =
