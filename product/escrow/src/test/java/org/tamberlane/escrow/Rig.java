@@ -51,7 +51,13 @@ final class Rig implements Wallet.Listener {
     private final SplittableRandom random = new SplittableRandom(1);
     private long ledgerMillis;
 
-    private final long bidNanoUsd;
+    /** What the next listing says. */
+    long bidNanoUsd;
+
+    /** For how long the bidder was last allowed to go on at its old price, when it heard a new one. */
+    long oldPriceNanos;
+
+    private long pricedNanoUsd;
 
     Rig() {
         this(BID);
@@ -167,6 +173,14 @@ final class Rig implements Wallet.Listener {
 
     @Override
     public void defined(List<Definition> definitions) {}
+
+    @Override
+    public void priced(int campaign, long nanoUsd, long oldUntilNanos) {
+        if (nanoUsd != pricedNanoUsd) {
+            pricedNanoUsd = nanoUsd;
+            oldPriceNanos = oldUntilNanos - nowNanos;
+        }
+    }
 
     @Override
     public void worthTrying(int campaign) {}
