@@ -17,6 +17,7 @@ import org.tamberlane.escrow.wire.Format;
 /** A majority of wrong clocks destroys nothing, and the date comes back with them. */
 class WrongClockTest {
     private static final String NEXT_YEAR = "2028-01-04T12:00:00Z";
+    private static final String LAST_MONTH = "2026-12-04T12:00:00Z";
     private static final String AGAIN = "2027-01-04T12:00:10Z";
 
     private final Story story = new Story(10);
@@ -82,6 +83,48 @@ class WrongClockTest {
 
         story.wall("2026-01-04T12:00:00Z");
         assertThat(story.spend().day()).isEqualTo("2027-01-05");
+    }
+
+    @Test
+    void booksFoundedOnAFalseDateComeBackAtOnceWhileTheyAreEmpty() {
+        var empty = new Story();
+        empty.wall(LAST_MONTH);
+        empty.put(campaign(Story.ID, 10, null, "UTC", null, "2026-12-07T00:00:00Z"));
+
+        assertThat(empty.spend().day()).isEqualTo("2026-12-04");
+        assertThat(empty.book().listing().open()).isTrue();
+        empty.wall("2026-12-04T12:00:04Z");
+        empty.pass(8_000);
+        assertThat(Instant.ofEpochMilli(empty.books.state().timeline().reachedWallMillis()))
+                .as("the time by which data is deleted runs on")
+                .isEqualTo("2027-01-04T12:00:04Z");
+    }
+
+    @Test
+    void withCampaignsAnEarlierDateMustOutlastTheFirst() {
+        story.win(story.holder().want(1).bid(), 1);
+        story.pass(1_800_000);
+        story.wall(LAST_MONTH);
+        story.pass(1_700_000);
+        story.wall(LAST_MONTH);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+
+        story.pass(200_000);
+        story.wall(LAST_MONTH);
+        assertThat(story.spend().day()).isEqualTo("2026-12-04");
+        assertThat(story.spend("2027-01-04").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
+
+        story.wall(AGAIN);
+        story.pass(2_000);
+        assertThat(story.holder().want(10).granted).isEqualTo(9);
+    }
+
+    @Test
+    void clocksThatHaveLostTheirSettingNeverTakeTheDateBack() {
+        story.wall("2000-01-01T00:00:00Z");
+        story.pass(7_200_000);
+        story.wall("2000-01-01T02:00:00Z");
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
     }
 
     @Test

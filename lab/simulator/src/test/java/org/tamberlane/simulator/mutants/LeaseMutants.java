@@ -156,7 +156,10 @@ final class LeaseMutants {
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "no wall clock moves the time by which data is deleted",
-                                new Edit(WALL_CLOCK, "Math.min(reachedMillis + byMillis, millis)", "millis"))
+                                new Edit(
+                                        WALL_CLOCK,
+                                        "Math.min(reachedMillis + byMillis, millis + errorMillis)",
+                                        "millis"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                         "days follow the median clock",

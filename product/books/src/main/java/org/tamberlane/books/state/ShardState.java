@@ -105,7 +105,12 @@ public final class ShardState {
                 boolean bidsMayBeOpen =
                         !campaigns.all().isEmpty() && !leases.all().isEmpty();
                 timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
-                if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)) {
+                if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)
+                        || (timeline.format() >= Format.DATE_RETURNS
+                                && timeline.wallClock.dispute(
+                                        time,
+                                        timeline.ledgerMillis(),
+                                        !campaigns.all().isEmpty()))) {
                     campaigns.calendar.goBack();
                 }
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);

@@ -13,11 +13,18 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * The latest wall time that a majority of replicas has reached: their median, with a silent replica counted as slow. A
  * minority of wrong clocks can't move it outside the right ones. It goes back only when a majority says that it is well
- * ahead, and names a time that ledger time does not rule out.
+ * ahead, and names a time that ledger time does not rule out. That rests on the first time, which may have been wrong
+ * too, so an earlier one replaces it once it has lasted longer.
  */
 final class WallClock {
     /** A smaller error is waited out. */
     private static final long WELL_AHEAD_MILLIS = 60_000;
+
+    /** The start of 2026, before any ledger existed. A clock that has lost its setting is earlier. */
+    private static final long EARLIEST_MILLIS = 1_767_225_600_000L;
+
+    /** However young the books are, clocks that fall behind for less than this move no money to an earlier date. */
+    private static final long LEAST_DISPUTE_MILLIS = 600_000;
 
     private final NavigableMap<String, Long> millisByReplica = new TreeMap<>();
 
@@ -26,6 +33,17 @@ final class WallClock {
 
     private long millis;
     private long reachedMillis;
+
+    /** How far {@link #reachedMillis} is ahead of the truth, since the first time proved wrong. */
+    private long errorMillis;
+
+    /** For how much ledger time a majority has been naming a time that it rules out. */
+    private long disputedMillis;
+
+    /** Those whose latest report named such a time. */
+    private final NavigableSet<String> disputing = new TreeSet<>();
+
+    private boolean isDisputed;
 
     /** Zero until a majority has reported. */
     long millis() {
@@ -38,7 +56,38 @@ final class WallClock {
     }
 
     void step(long byMillis) {
-        reachedMillis = Math.min(reachedMillis + byMillis, millis);
+        reachedMillis = Math.min(reachedMillis + byMillis, millis + errorMillis);
+        disputedMillis += isDisputed ? byMillis : 0;
+    }
+
+    /**
+     * Follows {@link #report}, and returns whether the time went back. Clocks that were put right can't be told from
+     * clocks that have fallen behind, so the time that has had more of the ledger's running time wins.
+     *
+     * @param hasCampaigns without any, going back risks nothing
+     */
+    boolean dispute(Command.WallTime time, long ledgerMillis, boolean hasCampaigns) {
+        disputing.remove(time.replica());
+        if (time.wallMillis() >= EARLIEST_MILLIS && time.wallMillis() < surelyReachedMillis() - WELL_AHEAD_MILLIS) {
+            disputing.add(time.replica());
+        }
+        disputing.retainAll(time.members());
+        isDisputed = disputing.size() > time.members().size() / 2;
+        disputedMillis = isDisputed ? disputedMillis : 0;
+        if (!isDisputed || (disputedMillis < Math.max(LEAST_DISPUTE_MILLIS, ledgerMillis / 2) && hasCampaigns)) {
+            return false;
+        }
+        millis = disputing.stream().mapToLong(millisByReplica::get).max().orElseThrow();
+        errorMillis = reachedMillis - millis;
+        disputing.clear();
+        objecting.clear();
+        isDisputed = false;
+        disputedMillis = 0;
+        return true;
+    }
+
+    private long surelyReachedMillis() {
+        return reachedMillis - errorMillis;
     }
 
     /** Returns whether the time went back. Under the first formats every reading was final. */
@@ -57,14 +106,15 @@ final class WallClock {
             return false;
         }
         objecting.remove(time.replica());
-        if (time.wallMillis() < millis - WELL_AHEAD_MILLIS && time.wallMillis() >= reachedMillis - WELL_AHEAD_MILLIS) {
+        if (time.wallMillis() < millis - WELL_AHEAD_MILLIS
+                && time.wallMillis() >= surelyReachedMillis() - WELL_AHEAD_MILLIS) {
             objecting.add(time.replica());
         }
         objecting.retainAll(time.members());
         if (objecting.size() < majority) {
             return false;
         }
-        millis = objecting.stream().mapToLong(millisByReplica::get).reduce(reachedMillis, Math::max);
+        millis = objecting.stream().mapToLong(millisByReplica::get).reduce(surelyReachedMillis(), Math::max);
         objecting.clear();
         return true;
     }
@@ -75,6 +125,7 @@ final class WallClock {
                         millisByReplica.entrySet(),
                         (item, report) -> item.text(report.getKey()).number(report.getValue()));
         out.number(reachedMillis).list(objecting, WireWriter::text);
+        out.number(errorMillis).number(disputedMillis).flag(isDisputed).list(disputing, WireWriter::text);
     }
 
     void read(WireReader in) {
@@ -85,6 +136,12 @@ final class WallClock {
         reachedMillis = in.more() ? in.amount() : millis;
         if (in.more()) {
             objecting.addAll(in.list(WireReader::text));
+        }
+        if (in.more()) {
+            errorMillis = in.amount();
+            disputedMillis = in.amount();
+            isDisputed = in.flag();
+            disputing.addAll(in.list(WireReader::text));
         }
     }
 }
