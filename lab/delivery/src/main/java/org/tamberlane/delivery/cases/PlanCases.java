@@ -251,7 +251,7 @@ final class PlanCases {
         return line;
     }
 
-    private static Line winner(String name, long dollars, long cpmCents, double matchesPerSecond) {
+    static Line winner(String name, long dollars, long cpmCents, double matchesPerSecond) {
         var line = new Line(name, dollars, cpmCents, matchesPerSecond);
         line.pacing = Campaign.Pacing.EVEN;
         line.winShare = 1;

@@ -28,6 +28,17 @@ public final class Line {
 
     public double meanNoticeMillis = 2_500;
 
+    /** This share of its wins is priced {@link #slowMillis} later than that. */
+    public double slowShare;
+
+    public long slowMillis;
+
+    /** A slow price comes after a notice of zero, which is not slow. */
+    public boolean zeroFirst;
+
+    /** Each lost bid gets a final loss notice at once. */
+    public boolean finalLosses;
+
     /** This share of its matches may be shown {@link #delaySeconds} after the bid, and the rest at once. */
     public double delayedShare;
 

@@ -23,7 +23,7 @@ import org.tamberlane.simulator.world.World;
 
 /**
  * Offers the same random matches to a fleet and to the central counter. Campaigns don't compete, so every match that
- * finds money is a bid. Wins pay the bid's price after a few seconds, at the bidder that bid, and there are no loss notices.
+ * finds money is a bid. Notices go to the bidder that bid, as each {@link Line} says.
  *
  * <p>The counter paces an {@code even} campaign exactly on the product's plan, knowing its true share of wins.
  */
@@ -180,12 +180,13 @@ public final class Market {
         }
         boolean wins = random.nextDouble() < line.winShare;
         long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * line.meanNoticeMillis)) : 0;
+        long slowMillis = wins && line.slowShare > 0 && random.nextDouble() < line.slowShare ? line.slowMillis : 0;
         long cost = wins ? Math.round((double) line.priceNanoUsd * line.priceShare) : 0;
         line.matches++;
         line.matchesByRegion[bidder.region()]++;
         if (reference.covers(line.number, line.priceNanoUsd) && isOnPlan(line)) {
-            reference.bid(
-                    line.number, line.priceNanoUsd, millis() + (wins ? noticeMillis : Fleet.WIN_WINDOW_MILLIS), cost);
+            long holdMillis = wins ? noticeMillis + slowMillis : line.finalLosses ? 0 : Fleet.WIN_WINDOW_MILLIS;
+            reference.bid(line.number, line.priceNanoUsd, millis() + holdMillis, cost);
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
         }
@@ -197,11 +198,19 @@ public final class Market {
             line.spendNanoUsd += paid;
             line.bidsByRegion[bidder.region()]++;
             line.bidsByLease[(int) (bid.brokerLease() % line.bidsByLease.length)]++;
+            if (slowMillis > 0 && line.zeroFirst) {
+                notifyAfter(noticeMillis, bidder, new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0, 0));
+            }
             if (wins) {
-                world.scheduler()
-                        .after(noticeMillis, () -> bidder.take(new Notice(Notice.Kind.WIN, bid, paid, 0), _ -> {}));
+                notifyAfter(noticeMillis + slowMillis, bidder, new Notice(Notice.Kind.WIN, bid, paid, 0));
+            } else if (line.finalLosses) {
+                notifyAfter(0, bidder, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
             }
         }
+    }
+
+    private void notifyAfter(long millis, BidderNode bidder, Notice notice) {
+        world.scheduler().after(millis, () -> bidder.take(notice, _ -> {}));
     }
 
     private boolean isOnPlan(Line line) {

@@ -1,6 +1,7 @@
 package org.tamberlane.delivery.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +53,46 @@ class PacingTest {
         assertThat(figures.byName().remove("longest pause in seconds, 300 matches a second, notices after 20 s"))
                 .isLessThan(120);
         assertThat(named(figures, "longest pause")).hasSize(8).allMatch(pause -> pause < 60);
+    }
+
+    @Test
+    void slowPricesStartNoRush() {
+        Figures figures = Case.SLOW_PRICES.run(new Case.Size(12, 20, 1_200, 7));
+        assertThat(named(figures, "furthest ahead, zeros first")).hasSize(2).allMatch(percent -> percent <= 1);
+        for (String habit : List.of("all slow", "losses first", "slow after a while")) {
+            assertThat(named(figures, "furthest ahead, " + habit)).hasSize(2).allMatch(percent -> percent <= 5);
+        }
+        assertThat(named(figures, "furthest behind")).hasSize(10).allMatch(percent -> percent <= 1);
+    }
+
+    @Test
+    void aNewCampaignWhoseFewPromptWinsHideManySlowOnesStillOvershoots() {
+        Figures figures = Case.SLOW_PRICES.run(new Case.Size(12, 20, 400, 7));
+        List<Double> ahead = named(figures, "furthest ahead, most slow");
+        assertThat(ahead).hasSize(2).allMatch(percent -> percent <= 10);
+        assertThatThrownBy(() -> assertThat(ahead).allMatch(percent -> percent <= 1.5), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void whatIsLeasedAtMidnightFitsTheNewDay() {
+        Figures figures = Case.MIDNIGHT_RUSH.run(SIZE);
+        assertThat(named(figures, "leased before")).hasSize(5).allMatch(percent -> percent <= 1.5);
+        assertThat(named(figures, "taken")).hasSize(5).allMatch(percent -> percent > 0.25 && percent <= 1.5);
+    }
+
+    @Test
+    void whatIsLeasedAfterAnEditFitsTheNewPlan() {
+        Figures figures = Case.RUSH_AFTER_EDIT.run(new Case.Size(12, 200, 0, 7));
+        assertThat(named(figures, "leased before")).hasSize(3).allMatch(percent -> percent <= 1.5);
+        assertThat(named(figures, "taken")).hasSize(3).allMatch(percent -> percent > 0.25 && percent <= 1.5);
+    }
+
+    @Test
+    void aDayThatAMoveWestStretchedIsPacedToItsEnd() {
+        Figures figures = Case.STRETCHED_DAY.run(SIZE);
+        assertThat(named(figures, "furthest")).hasSize(2).allMatch(percent -> percent <= 1.5);
+        assertThat(named(figures, "longest pause")).singleElement().matches(pause -> pause <= 15);
     }
 
     @Test

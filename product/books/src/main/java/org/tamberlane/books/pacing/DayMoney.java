@@ -9,27 +9,36 @@ import org.tamberlane.books.state.Timeline;
  * All that pacing reads from the books about a campaign's day, at one wall time. Amounts are nano-dollars.
  *
  * @param openedMillis when the day began, or the campaign last opened or got another budget or flight
+ * @param midnightMillis when its leased money passes to the next day, or {@link Long#MAX_VALUE} if it ends by then
  * @param total what the total budget leaves for this day and later ones, with today's charges still in it
  * @param charged with the late write-offs, which count against the budgets too
+ * @param kept held for wins whose price may still rise
  * @param leased granted, and not known to have been bid
  * @param awaiting bid, and neither resolved by a notice nor lapsed
  * @param young the part of that which was bid too recently to expect a notice
  * @param used all that was bid
  * @param resolved the part of that which had a win or a final loss
+ * @param lapsed the part of that which had no notice within its window
+ * @param slowWins of this day and earlier ones
  * @param bid what one bid reserves
  */
 public record DayMoney(
         long wallMillis,
         long openedMillis,
+        long midnightMillis,
         long chargedWhenOpened,
         long budget,
         long total,
         long charged,
+        long kept,
         long leased,
         long awaiting,
         long young,
         long used,
         long resolved,
+        long lapsed,
+        long wins,
+        long slowWins,
         long bid,
         long winWindowMillis) {
     /** Three times as long as a typical notice takes. */
@@ -39,24 +48,41 @@ public record DayMoney(
         Day day = book.today();
         long billed = day.chargedNanoUsd() + book.lateWriteOffsNanoUsd(day);
         long billedBefore = book.lifetimeChargedNanoUsd() + book.lifetimeLateWriteOffsNanoUsd() - billed;
-        long awaiting = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
+        long unleased = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
+        long kept = unleased == 0 ? 0 : Math.min(unleased, book.keptNanoUsd());
+        long awaiting = unleased - kept;
         long young = awaiting == 0 ? 0 : book.unresolvedSinceNanoUsd(timeline.ledgerMillis() - YOUNG_MILLIS);
         return new DayMoney(
                 timeline.wallMillis(),
                 Math.max(
                         Math.max(day.startMillis(), day.replannedMillis()),
                         book.terms().startMillis()),
+                book.terms().endMillis() > day.endMillis() ? day.endMillis() : Long.MAX_VALUE,
                 day.chargedWhenReplannedNanoUsd(),
                 day.budgetNanoUsd(),
                 book.terms().totalNanoUsd() - Math.max(0, billedBefore),
                 billed,
+                kept,
                 book.leasedNanoUsd(),
                 awaiting,
                 Math.clamp(young, 0, awaiting),
                 unwrapped(day.usedNanoUsd()),
                 unwrapped(day.resolvedNanoUsd()),
+                unwrapped(day.lapsedNanoUsd()),
+                day.wins(),
+                book.slowWins(),
                 Math.max(1, book.terms().bidNanoUsd()),
                 timeline.settings().winWindowMillis());
+    }
+
+    /** The most that the day's wins can come to. Pacing counts that as spent, since a zero says nothing of the price. */
+    long owed() {
+        return charged + kept;
+    }
+
+    /** How long a lost bid holds its money. */
+    double holdMillis() {
+        return (double) (winWindowMillis + Plan.RELEASE_MILLIS);
     }
 
     /** Stands in for the mark of a day that has none. Charges from before the opening show that bidding began long ago. */

@@ -128,7 +128,7 @@ public final class Plan {
     /** Spreads what is left after {@code planned}, less the lost bids whose money will not be back in time. */
     static Plan ofRest(
             DayMoney money, BiddingHours hours, long fromMillis, long planned, WinRates rates, long biddingMillis) {
-        double holdMillis = (double) (money.winWindowMillis() + RELEASE_MILLIS);
+        double holdMillis = money.holdMillis();
         double lateShare =
                 (holdMillis - hours.millisLeftAt(fromMillis)) / Math.clamp((double) biddingMillis, 1, holdMillis);
         double lost = (double) money.awaiting() - rates.noticedShare() * (double) money.young();

@@ -10,13 +10,14 @@ import org.tamberlane.escrow.message.Standing;
  *
  * <pre>leased + undecided &le; (planned + lead - charged) / weight</pre>
  *
- * <p>The weight is about the share of bid money that is charged. The plan takes too long to work out for every grant, so
+ * <p>The weight is about the share of bid money that is charged, and {@link SlowNotices} bounds what a wrong one costs.
+ * The plan takes too long to work out for every grant, so
  * a throttle is a straight piece of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it may
  * use floating point.
  */
 final class Throttle {
     /** The lead is this share of the money that is left, which pays for clumps of matches and for chance in the wins. */
-    private static final double LEAD_SHARE = 0.005;
+    static final double LEAD_SHARE = 0.005;
 
     /** It is also this long of the plan, since money takes a while to reach a request. */
     private static final double LEAD_MILLIS = 6_000;
@@ -41,6 +42,12 @@ final class Throttle {
     /** A piece lasts for the geometric mean of this and the time that is left: 30 s of a day, 1 s of two minutes. */
     private static final double SHORTEST_PIECE_MILLIS = 10;
 
+    /** For so long before midnight, what is leased must also fit the next day's plan. */
+    private static final long EVE_MILLIS = 30_000;
+
+    private static final double DAY_MILLIS = 86_400_000;
+
+    private final BiddingHours hours;
     private final PlanMark mark;
     private final long untilMillis;
     private final double lead;
@@ -57,13 +64,14 @@ final class Throttle {
      * @param delaySeconds for the new one
      */
     Throttle(DayMoney money, BiddingHours hours, @Nullable PlanMark last, int delaySeconds) {
+        this.hours = hours;
         long now = Math.max(money.wallMillis(), money.openedMillis());
         PlanMark from = last != null ? last : markAtOpening(money, hours);
         long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
         WinRates rates = WinRates.of(money, from);
         long planned = Math.round(planned(from, money, rates));
         // What is only leased must still be spent by the end, so it is spread with the rest.
-        long spent = Math.min(planned, Math.round(rates.expectedNanoUsd(money)));
+        long spent = Math.min(planned, Math.round(expected(money, rates, from)));
         Plan plan = Plan.ofRest(money, hours, now, spent, rates, from.biddingMillisAt(now));
 
         double millisLeft = hours.millisLeftAt(now);
@@ -72,7 +80,7 @@ final class Throttle {
         double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - spent);
         double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
         lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
-        double ahead = Math.max(ahead(from, now), (double) (money.charged() - planned));
+        double ahead = Math.max(ahead(from, now), (double) (money.owed() - planned));
         mark = new PlanMark(
                 now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis, delaySeconds);
         untilMillis = now + millis;
@@ -96,7 +104,7 @@ final class Throttle {
         boolean hasBegun = mark.firstBidMillis() == 0 && money.used() > 0;
         return !covers(now)
                 || hasBegun
-                || (double) (money.charged() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
+                || (double) (money.owed() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
     }
 
     /**
@@ -113,27 +121,54 @@ final class Throttle {
         WinRates rates = WinRates.of(money, mark);
         double share = rates.chargedShare();
         double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money, rates);
-        double byPlan =
-                (planned + permittedLead(now) - (double) money.charged()) / weight(share) - rates.undecided(money);
+        double behind = planned - (double) money.owed();
+        SlowNotices slow = SlowNotices.of(money, hours, mark);
+        // An overshoot has used the margin up, or each round of slow notices would add another.
+        double mostAhead = Math.max(lead + slow.marginNanoUsd(), permittedLead(now));
+        double byPlan = Math.min(
+                (behind + permittedLead(now)) / weight(share) - rates.undecided(money),
+                (behind + mostAhead) / slow.chargedShare() - slow.openNanoUsd());
 
         double openShare = Math.min(1, (double) (now - money.openedMillis()) / WinRates.LEARNING_MILLIS);
         double quietLevel = Math.max(
                 planned - unspent + lead / 2, atHalfSpeed + lead * openShare * (double) holders / HOLDERS_PER_LEAD);
-        boolean isQuiet = isLong && rates.expectedNanoUsd(money) <= quietLevel;
+        boolean isQuiet = isLong && expected(money, rates, mark) <= quietLevel;
         double pages = (double) money.bid() * Standing.PAGE * (double) holders;
-        double standing = isQuiet ? 2 * lead : 0;
+        // Standing bids may wait until the next day, when a lead that was right for the end of this one is a rush.
+        double lastingLead = money.midnightMillis() == Long.MAX_VALUE ? lead : Math.min(lead, openingLead(money));
+        double standing = isQuiet ? 2 * lastingLead : 0;
+        double mostStanding = 2 * lastingLead / weight(share);
+        boolean isEve = now >= money.midnightMillis() - EVE_MILLIS;
+        byPlan = isEve ? Math.min(byPlan, mostStanding) : byPlan;
         // The count of holders may be a fifth short, and one that meets a crowd must still be refilled.
         double most = Math.max(byPlan, isQuiet ? Math.max(1.25 * pages, standing) : 0);
 
         double leased = (double) money.leased();
         double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
         // Each grant costs the log the same whatever its size, so money is let out in lumps.
-        double lump = LEAD_MILLIS / 4 * mark.perMilli() / weight(share);
+        double lump = Math.min(LEAD_MILLIS * mark.perMilli(), isEve ? lastingLead : lead) / 4 / weight(share);
         return new Limit(
-                (long) Math.max(Math.min(byPlan, 2 * lead / weight(share)), standing),
+                (long) Math.max(Math.min(byPlan, mostStanding), standing),
                 isQuiet,
                 room < lump ? 0 : (long) room,
-                isLong && share * (leased - most) > 2 * lead);
+                (isLong || isEve) && share * (leased - most) > 2 * (isEve ? lastingLead : lead));
+    }
+
+    /** About the lead with which the next day starts. */
+    private double openingLead(DayMoney money) {
+        double total =
+                (double) (money.total() - money.owed()) * DAY_MILLIS / Math.max(DAY_MILLIS, hours.laterTraffic());
+        double goal = Math.clamp(total, 0, (double) money.budget());
+        return (LEAD_SHARE + LEAD_MILLIS / DAY_MILLIS) * goal + (double) money.bid();
+    }
+
+    /** What the day has been charged, and may be for the bids that were made. */
+    private double expected(DayMoney money, WinRates rates, PlanMark from) {
+        return Math.max(rates.expectedNanoUsd(money), ifSlow(money, from));
+    }
+
+    private double ifSlow(DayMoney money, PlanMark from) {
+        return (double) money.owed() + SlowNotices.of(money, hours, from).excessNanoUsd();
     }
 
     /** What each dollar that is out counts for against the plan. A large overshoot shows that the rates are wrong. */
@@ -162,14 +197,17 @@ final class Throttle {
      * The plan rises only as far as the campaign has used it, so a quiet spell saves up no burst. Leased money counts as
      * used, or what waits at idle bidders would starve the busy ones.
      */
-    private static double planned(PlanMark mark, DayMoney money, WinRates rates) {
+    private double planned(PlanMark mark, DayMoney money, WinRates rates) {
         double expected = rates.expectedNanoUsd(money);
         long biddingMillis = mark.biddingMillisAt(money.wallMillis());
         if (mark.firstBidMillis() > 0 && biddingMillis < WinRates.LEARNING_MILLIS && rates.noticedShare() < 1) {
             // The first marks took every bid as won, and so planned too much.
             expected = Math.min(expected, mark.perMilli() * (double) biddingMillis);
         }
-        return Math.min(mark.plannedAt(money.wallMillis()), expected + rates.chargedShare() * (double) money.leased());
+        expected = Math.max(expected, ifSlow(money, mark));
+        // What was leased for an earlier plan gives a new one no head start.
+        double leased = mark.wallMillis() < money.openedMillis() ? 0 : (double) money.leased();
+        return Math.min(mark.plannedAt(money.wallMillis()), expected + rates.chargedShare() * leased);
     }
 
     /** For a day that has no mark: the plan from its opening, at its mean speed since. */

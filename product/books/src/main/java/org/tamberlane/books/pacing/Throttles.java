@@ -20,7 +20,12 @@ final class Throttles {
 
     /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
     private record Latest(
-            Throttle throttle, BiddingHours.Schedule undelayed, BiddingHours hours, int epochDay, long version) {}
+            Throttle throttle,
+            BiddingHours.Schedule undelayed,
+            BiddingHours hours,
+            int epochDay,
+            long endMillis,
+            long version) {}
 
     private final FleetSize fleet;
     private final Int2ObjectOpenHashMap<Latest> byCampaign = new Int2ObjectOpenHashMap<>();
@@ -48,6 +53,15 @@ final class Throttles {
         return limit(book, timeline, false);
     }
 
+    /** Whether a paced campaign has been edited since its limit was last worked out. */
+    boolean isOutdated(CampaignBook book) {
+        if (book.terms().pacing() == Campaign.Pacing.ASAP) {
+            return false;
+        }
+        Latest latest = byCampaign.get(book.number());
+        return latest == null || latest.version != book.terms().version();
+    }
+
     /** Hands over the marks and recalls that are due. */
     void drainTo(List<Command> entry) {
         entry.addAll(commands);
@@ -73,7 +87,11 @@ final class Throttles {
         Latest latest = byCampaign.get(book.number());
         int epochDay = book.today().epochDay();
         boolean sameDay = latest != null && latest.epochDay == epochDay;
-        boolean sameTerms = sameDay && latest.version == book.terms().version();
+        // A move west stretches a day, with no new version.
+        long endMillis = book.today().endMillis();
+        boolean sameTerms = sameDay
+                && latest.endMillis == endMillis
+                && latest.version == book.terms().version();
         if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
             return latest.throttle;
         }
@@ -92,7 +110,13 @@ final class Throttles {
         var throttle = new Throttle(money, hours, last, delaySeconds);
         byCampaign.put(
                 book.number(),
-                new Latest(throttle, undelayed, hours, epochDay, book.terms().version()));
+                new Latest(
+                        throttle,
+                        undelayed,
+                        hours,
+                        epochDay,
+                        endMillis,
+                        book.terms().version()));
         if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
             commands.add(new Command.MarkPlan(book.number(), epochDay, throttle.mark()));
         }

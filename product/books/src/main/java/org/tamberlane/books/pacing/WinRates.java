@@ -21,7 +21,7 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
         double noticed = (double) money.resolved() + (double) money.bid();
         double lost = Math.max(0, (double) money.used() - (double) money.resolved() - 1.25 * (double) money.young());
         double noticedShare = Math.max(noticed / (noticed + lost), doubt(mark.biddingMillisAt(money.wallMillis())));
-        double priceShare = Math.min(1, ((double) money.charged() + (double) money.bid()) / noticed);
+        double priceShare = Math.min(1, ((double) money.owed() + (double) money.bid()) / noticed);
         // By Little's law. Late reports swell the young money, so the wait is capped at a typical notice's.
         double waitMillis = noticedShare * priceShare * (double) money.young() / Math.max(1, mark.perMilli());
         return new WinRates(noticedShare, priceShare, Math.min(waitMillis, DayMoney.YOUNG_MILLIS / 3.0));
@@ -44,7 +44,7 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
 
     /** What the day has been charged, and will be for the bids that were made. */
     double expectedNanoUsd(DayMoney money) {
-        return (double) money.charged() + chargedShare() * undecided(money);
+        return (double) money.owed() + chargedShare() * undecided(money);
     }
 
     /** Bidding all that is free for so long leaves this share of a budget unspent. */

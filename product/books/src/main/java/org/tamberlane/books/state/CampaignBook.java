@@ -28,6 +28,9 @@ public final class CampaignBook extends Page {
     /** The largest budget. Lifetime charges above three of these are carried out of the sum that budgets are held to. */
     private static final long CARRY_NANO_USD = 1_000_000_000_000_000_000L;
 
+    /** Five times as long as a typical notice takes. */
+    private static final long SLOW_WIN_MILLIS = 12_500;
+
     private final Timeline timeline;
 
     private final Zones zones;
@@ -53,6 +56,8 @@ public final class CampaignBook extends Page {
     long listedWallMillis;
 
     private long lifetimeCarries;
+
+    private long slowWins;
 
     /** Of the days that have moved to the history since write-offs began to count. */
     private long finalLateWriteOffsNanoUsd;
@@ -143,6 +148,28 @@ public final class CampaignBook extends Page {
             sum += table.unresolvedSinceNanoUsd(accounts.getInt(i), stampMillis);
         }
         return sum;
+    }
+
+    /** How many wins this replica has seen come long after their bids. It only advises the pacer, and is in no snapshot. */
+    public long slowWins() {
+        return slowWins;
+    }
+
+    void noteWin(long stampMillis) {
+        if (timeline.ledgerMillis() - stampMillis > SLOW_WIN_MILLIS) {
+            slowWins++;
+        }
+    }
+
+    /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */
+    public long keptNanoUsd() {
+        Day today = today();
+        long kept = today.heldNanoUsd() - today.sharedNanoUsd;
+        for (int i = 0; i < accounts.size(); i++) {
+            int account = accounts.getInt(i);
+            kept -= table.day(account).equals(today) ? heldNanoUsd(account) : 0;
+        }
+        return Math.max(0, kept);
     }
 
     /** Whether a current account wants more than it was granted. */

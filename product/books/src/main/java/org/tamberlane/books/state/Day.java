@@ -123,6 +123,10 @@ public final class Day {
         return sums.rows.get(row, Sums.LAPSED);
     }
 
+    public long wins() {
+        return totals.wins();
+    }
+
     /** When the day began, or the campaign last opened or needed another plan, as every edit did before format 4. */
     public long replannedMillis() {
         return replannedMillis;

@@ -40,6 +40,14 @@ final class ExchangeTotals {
         return all;
     }
 
+    long wins() {
+        long wins = 0;
+        for (int place = 0; place < names.length; place++) {
+            wins += plain[2 * place + 1] + others[place].wins();
+        }
+        return wins;
+    }
+
     void addPlainWin(String exchange, long chargedNanoUsd) {
         int place = open(exchange);
         plain[2 * place] += chargedNanoUsd;

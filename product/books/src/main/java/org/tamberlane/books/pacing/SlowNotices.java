@@ -1,0 +1,56 @@
+package org.tamberlane.books.pacing;
+
+import org.tamberlane.books.command.PlanMark;
+
+/**
+ * What a campaign's open bids would cost if their notices were only slow. {@link WinRates} takes a bid as lost after a
+ * few seconds of silence, but that is known only once it has lapsed. So every open bid may yet be charged at the rate
+ * that the lapsed ones allow, and pacing lets that pass the plan only by a margin.
+ *
+ * @param chargedShare the most of the open bids' money that the day's results let us expect to be charged
+ * @param openNanoUsd the day's bids that have had no notice and have not lapsed
+ * @param marginNanoUsd how much of that charge need not fit the plan
+ */
+record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd) {
+    /** A plan of so few holds can't wait for one to pass. One that is twice as long risks a quarter of its money. */
+    private static final double FEWEST_HOLDS = 4;
+
+    private static final int PROMPT_WINS_PER_SLOW = 10;
+
+    /** Enough for a campaign that wins one bid in twenty to keep to its plan from the start. */
+    private static final int MOST_TRUST = 12;
+
+    static SlowNotices of(DayMoney money, BiddingHours hours, PlanMark mark) {
+        double bid = (double) money.bid();
+        double owed = (double) money.owed();
+        // Final losses are left out, as they may come sooner than the wins.
+        double won = Math.max(owed, Math.min((double) money.wins() * bid, (double) money.resolved()));
+        double chargedShare = (owed + bid) / (won + bid + (double) money.lapsed()) / trust(money, mark);
+
+        double openMillis = hours.millisLeftAt(money.openedMillis());
+        double planMillis = Math.max(1, openMillis + hours.laterTraffic());
+        double goal = Math.min((double) money.budget(), (double) money.total() * openMillis / planMillis);
+        // Where notices are prompt, the open bids have lost. They stand for one hold of the plan, and for a burst.
+        double usual = mark.perMilli() * money.holdMillis() + 2 * Throttle.LEAD_SHARE * goal;
+        double haste = Math.min(1, FEWEST_HOLDS * money.holdMillis() / planMillis);
+        double open = (double) Math.min(money.awaiting(), money.used());
+        return new SlowNotices(chargedShare, open, usual + goal * haste * haste);
+    }
+
+    /**
+     * Little has lapsed in a day's first two holds, so the share would be far too high for a campaign that loses most
+     * of its bids. Each prompt win divides it further meanwhile, unless its wins have often been slow.
+     */
+    private static double trust(DayMoney money, PlanMark mark) {
+        if (money.wins() <= PROMPT_WINS_PER_SLOW * money.slowWins()) {
+            return 1;
+        }
+        double lapsingMillis = Math.max(1, (double) mark.biddingMillisAt(money.wallMillis()) - money.holdMillis());
+        return Math.clamp(money.holdMillis() / lapsingMillis, 1, (double) Math.min(money.wins(), MOST_TRUST));
+    }
+
+    /** What the open bids count for against the plan. It is negative while the margin covers them. */
+    double excessNanoUsd() {
+        return chargedShare * openNanoUsd - marginNanoUsd;
+    }
+}
