@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
 
 /** Many, large or stalled calls are slowed or refused, and keep no other kind of call waiting. */
@@ -87,6 +89,25 @@ class LimitsTest {
         refused.acquireUninterruptibly(5);
         assertOthersAreServed();
         api.bulk("PATCH", "", "id,daily_budget\nsmall,3\n").expect(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PATCH /v1/campaigns/small", "GET /v1/campaigns/small", "GET /v1/campaigns?format=jsonl"})
+    void aReadTokenCannotFillThePort(String call) throws IOException {
+        start(SHORT, NEVER);
+        api.mostConnections = 12;
+        for (int i = 0; i < 24; i++) {
+            sockets.add(api.ask(call + " HTTP/1.1\r\nContent-Length: 20", "read"));
+            status(sockets.getLast());
+        }
+
+        for (String head : List.of("GET /v1/nodes", "DELETE /v1/nothing")) {
+            sockets.add(api.ask(head + " HTTP/1.1"));
+            assertThat(status(sockets.getLast())).isEqualTo(head.startsWith("GET") ? 200 : 404);
+        }
+        sockets.add(api.ask("PATCH /v1/campaigns/small HTTP/1.1\r\nContent-Length: 19"));
+        sockets.getLast().getOutputStream().write("{\"daily_budget\": 2}".getBytes(UTF_8));
+        assertThat(status(sockets.getLast())).isEqualTo(200);
     }
 
     @Test

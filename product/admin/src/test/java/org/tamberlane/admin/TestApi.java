@@ -67,8 +67,10 @@ final class TestApi implements AutoCloseable {
     /** While it is not complete, the node hangs. */
     volatile CompletableFuture<Boolean> awake = CompletableFuture.completedFuture(true);
 
+    volatile int mostConnections = 4096;
+
     private volatile FleetConfig fleet;
-    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> 4096));
+    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> mostConnections));
     private final int port;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -154,11 +156,15 @@ final class TestApi implements AutoCloseable {
 
     /** Sends the head of a request, with a token, from a client that takes in little until it is read from. */
     Socket ask(String head) throws IOException {
+        return ask(head, "operate");
+    }
+
+    Socket ask(String head, String role) throws IOException {
         var socket = new Socket();
         socket.setReceiveBufferSize(16 << 10);
         socket.connect(new InetSocketAddress("127.0.0.1", port));
         socket.getOutputStream()
-                .write((head + "\r\nAuthorization: Bearer " + token("operate") + "\r\n\r\n").getBytes(UTF_8));
+                .write((head + "\r\nAuthorization: Bearer " + token(role) + "\r\n\r\n").getBytes(UTF_8));
         return socket;
     }
 

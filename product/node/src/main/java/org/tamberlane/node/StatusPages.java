@@ -2,7 +2,6 @@ package org.tamberlane.node;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -19,11 +18,11 @@ final class StatusPages {
     static void mount(WebServer server, Readiness readiness, PrometheusRegistry metrics) {
         server.mount("/healthz", request -> request.answerText(200, "ok\n"));
         server.mount(READY_PATH, request -> ready(request, readiness));
+        var scrape = new SharedScrape(metrics);
         server.mount("/metrics", request -> {
-            ByteArrayOutputStream body = new ByteArrayOutputStream();
-            PrometheusTextFormatWriter.create().write(body, metrics.scrape());
+            byte[] body = scrape.get();
             request.setAnswerHeader("Content-Type", PrometheusTextFormatWriter.CONTENT_TYPE);
-            body.writeTo(request.answer(200, body.size()));
+            request.answer(200, body.length).write(body);
         });
     }
 

@@ -9,6 +9,9 @@ import java.util.Objects;
 public final class Admission {
     private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
 
+    /** Commands and the console make small reads before an edit, so tokens that can only read have those lanes apart. */
+    private final Map<Lane, LaneQueue> readOnlyQueues = new EnumMap<>(Lane.class);
+
     public Admission() {
         this(Duration.ofSeconds(10), Duration.ofSeconds(5));
     }
@@ -19,7 +22,10 @@ public final class Admission {
      */
     public Admission(Duration maxWait, Duration maxStall) {
         for (Lane lane : Lane.values()) {
-            queues.put(lane, new LaneQueue(lane, maxWait, maxStall));
+            var queue = new LaneQueue(lane, maxWait, maxStall);
+            queues.put(lane, queue);
+            readOnlyQueues.put(
+                    lane, lane == Lane.STATUS || lane == Lane.READ ? new LaneQueue(lane, maxWait, maxStall) : queue);
         }
     }
 
@@ -27,10 +33,16 @@ public final class Admission {
     public final class Ticket implements AutoCloseable {
         private final LaneQueue.Place place;
         private Lane lane = Lane.NONE;
+        private boolean readOnly;
         private Runnable whileWaiting = () -> {};
 
         Ticket(Client client) {
             place = new LaneQueue.Place(client);
+        }
+
+        /** Before it enters a lane. */
+        void markReadOnly() {
+            readOnly = true;
         }
 
         /** Gives up its place, and waits for one in {@code next} with room for this much heap. */
@@ -57,7 +69,7 @@ public final class Admission {
         }
 
         private LaneQueue queue() {
-            return Objects.requireNonNull(queues.get(lane));
+            return Objects.requireNonNull((readOnly ? readOnlyQueues : queues).get(lane));
         }
 
         @Override

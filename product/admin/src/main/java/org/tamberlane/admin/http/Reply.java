@@ -87,6 +87,7 @@ public final class Reply {
             header("Retry-After", "1");
         }
         send(problem.status().code(), "application/problem+json", line(problem.json()));
+        request.releaseConnection();
         discardRequest();
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.admin.http;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,12 @@ public record Route(
 
     /** Serves a file that lies beside {@code owner}, to anyone. */
     public static Route resource(String path, String contentType, Class<?> owner, String name) {
-        return new Route("GET", path, null, List.of(), call -> {
-            try (InputStream file = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
-                call.reply().send(200, contentType, file.readAllBytes());
-            }
-        });
+        try (InputStream file = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+            byte[] bytes = file.readAllBytes();
+            return new Route("GET", path, null, List.of(), call -> call.reply().send(200, contentType, bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The value of the {@code {id}} segment, empty if this route has none; or null if the path is not this route's. */

@@ -8,9 +8,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.node.config.AdminToken;
+import org.tamberlane.node.port.ConnectionLimit.Reading;
 import org.tamberlane.node.web.WebRequest;
 
 /** Finds a request's route, checks its token, waits for room in its lane, and turns failures into problem documents. */
@@ -62,7 +64,7 @@ public final class Router {
                 .filter(candidate -> candidate.method().equals(request.method()))
                 .findFirst()
                 .orElseThrow(() -> noRoute(atPath, reply));
-        String actor = route.role() == null ? "" : authorize(request, route.role(), reply);
+        String actor = route.role() == null ? "" : authorize(request, route.role(), ticket, reply);
         var query = Query.parse(request.uri().getRawQuery(), route.parameters());
         ticket.moveTo(route.lane(), 0);
         route.handler()
@@ -78,7 +80,7 @@ public final class Router {
         return new Problem(Status.METHOD_NOT_ALLOWED, "this path takes " + methods);
     }
 
-    private String authorize(WebRequest request, AdminToken.Role needed, Reply reply) {
+    private String authorize(WebRequest request, AdminToken.Role needed, Admission.Ticket ticket, Reply reply) {
         AdminToken token = tokenOf(request, tokens.get()).orElse(null);
         if (token == null) {
             reply.header("WWW-Authenticate", "Bearer");
@@ -88,12 +90,20 @@ public final class Router {
                             ? "this is not one of the fleet's admin tokens"
                             : "send Authorization: Bearer TOKEN");
         }
-        request.keepConnection();
         if (token.role().compareTo(needed) < 0) {
             throw new Problem(
                     Status.FORBIDDEN,
                     "the token '%s' has the %s role, and this call needs %s"
                             .formatted(token.name(), Json.name(token.role()), Json.name(needed)));
+        }
+        boolean readOnly = token.role() == AdminToken.Role.READ;
+        if (readOnly) {
+            ticket.markReadOnly();
+        }
+        if (needed != AdminToken.Role.READ) {
+            request.keepConnection();
+        } else if (!request.keepConnectionFor(readOnly ? Reading.BY_READER : Reading.BY_EDITOR)) {
+            throw new UnavailableException("this node is busy with other reads");
         }
         return token.name();
     }

@@ -98,7 +98,7 @@ final class RaftPort implements GrpcServices.Customizer {
     private CompletableFuture<Void> admit(Channel channel) {
         SocketAddress peer = channel.remoteAddress();
         var dropped = new CompletableFuture<Void>();
-        ConnectionLimit.Place place = limit.admit(() -> dropped.complete(null));
+        ConnectionLimit.Place place = limit.admit(peer, () -> dropped.complete(null));
         placesByPeer.put(peer, place);
         channel.closeFuture().addListener(_ -> {
             place.leave();

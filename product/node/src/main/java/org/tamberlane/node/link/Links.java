@@ -33,6 +33,9 @@ public final class Links implements AutoCloseable {
     /** Shorter than the kernel's first repeat of a lost SYN, so that dialling never backs off. */
     private static final int CONNECT_TIMEOUT_MILLIS = 800;
 
+    /** Anyone can begin one, and make it hold about 100 KB. */
+    private static final int MOST_HANDSHAKES = 2_048;
+
     private final SslContext serverTls;
     private final SslContext clientTls;
     private final Turns turns = new Turns();
@@ -69,11 +72,14 @@ public final class Links implements AutoCloseable {
 
     /** Accepts links from now until {@link #close}, and returns the port. */
     public int listen(Address address, LinkListener listener) {
-        return Port.open(
-                address,
-                loop,
-                ConnectionLimit.ofFiles(1.0 / 2, 8192),
-                (channel, place) -> FramedLink.install(channel, serverTls, listener, turns, place::keep));
+        var handshakes = new ConnectionLimit(() -> MOST_HANDSHAKES);
+        return Port.open(address, loop, ConnectionLimit.ofFiles(1.0 / 2, 8192), (channel, place) -> {
+            ConnectionLimit.Place handshake = Port.admit(channel, handshakes);
+            FramedLink.install(channel, serverTls, listener, turns, () -> {
+                place.keep();
+                handshake.leave();
+            });
+        });
     }
 
     /** Keeps a link open to that address, dialling again whenever it is lost. */

@@ -28,9 +28,7 @@ public final class Port {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ConnectionLimit.Place place = limit.admit(() -> closeAtOnce(channel));
-                        channel.closeFuture().addListener(_ -> place.leave());
-                        serve.accept(channel, place);
+                        serve.accept(channel, admit(channel, limit));
                     }
                 })
                 .bind(address.resolve())
@@ -40,6 +38,13 @@ public final class Port {
                     "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
         }
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Counts a connection against a limit until it closes. */
+    public static ConnectionLimit.Place admit(Channel channel, ConnectionLimit limit) {
+        ConnectionLimit.Place place = limit.admit(channel.remoteAddress(), () -> closeAtOnce(channel));
+        channel.closeFuture().addListener(_ -> place.leave());
+        return place;
     }
 
     /** Passes over TLS, which would keep the socket for seconds to say goodbye to a peer that does not read. */

@@ -7,14 +7,15 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -23,23 +24,25 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.port.Port;
-import org.tamberlane.node.port.Turns;
 
 /** Turns what Netty decodes on one connection into blocking calls, one request after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
@@ -50,19 +53,34 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Duration IDLE = Duration.ofSeconds(75);
 
     // These bound what a client can make the server hold.
-    private static final int READ_BYTES = 16 << 10;
+    private static final int PIECE_BYTES = 16 << 10;
     private static final int HEAD_BYTES = 32 << 10;
-    private static final int MOST_PARTS_WAITING = 8;
     private static final int MOST_REQUESTS_WAITING = 32;
+    private static final int MOST_BYTES_WAITING = 16 << 10;
+    private static final int EDITORS_BYTES_WAITING = 128 << 10;
+    private static final WriteBufferWaterMark KEYLESS_UNSENT = new WriteBufferWaterMark(4 << 10, 8 << 10);
+
+    /** More than a TLS record. Heads of this size can take half a megabyte a connection, so only some may send them. */
+    private static final int LARGE_BYTES = 20 << 10;
 
     /** What the client has sent. */
-    sealed interface Part {}
+    sealed interface Part {
+        /** Roughly. */
+        default int heapBytes() {
+            return 0;
+        }
+    }
 
-    private record Head(HttpRequest request) implements Part {}
+    private record Head(HttpRequest request, int heapBytes) implements Part {}
 
     /** A piece of a body. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Piece(byte[] bytes, boolean isLast) implements Part {}
+    record Piece(byte[] bytes, boolean isLast) implements Part {
+        @Override
+        public int heapBytes() {
+            return bytes.length + 100;
+        }
+    }
 
     /** Nothing more will be read. */
     private record End(boolean isMalformed) implements Part {}
@@ -71,25 +89,39 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final ConnectionLimit.Place place;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private final AtomicInteger requestsWaiting = new AtomicInteger();
-    private final Turns turns;
+    private final AtomicInteger bytesWaiting = new AtomicInteger();
+    private final WebServer.Shared shared;
+    private final InputPace pace;
+
+    /** A body's chunks from one read, which may be a byte each. */
+    private @Nullable ByteArrayOutputStream chunks;
+
     private boolean ended;
-    private volatile boolean isInCall;
+    private boolean timedOut;
+    private volatile ConnectionLimit.@Nullable Place placeAmongLarge;
+    private volatile boolean isEditor;
+    private volatile boolean isInKeyedCall;
     private volatile long restedNanos = System.nanoTime();
 
-    private WebConnection(Channel channel, ConnectionLimit.Place place, Turns turns) {
-        this.turns = turns;
+    private WebConnection(Channel channel, ConnectionLimit.Place place, WebServer.Shared shared) {
         this.channel = channel;
         this.place = place;
+        this.shared = shared;
+        pace = new InputPace(shared.paused(), this::setReading);
     }
 
-    static void serve(Channel channel, ConnectionLimit.Place place, Turns turns, WebServer.Handler handler) {
-        var connection = new WebConnection(channel, place, turns);
+    static void serve(
+            Channel channel, ConnectionLimit.Place place, WebServer.Shared shared, WebServer.Handler handler) {
+        var connection = new WebConnection(channel, place, shared);
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(HEAD_BYTES)
                 .setMaxHeaderSize(HEAD_BYTES)
-                .setMaxChunkSize(READ_BYTES);
+                .setHeadersFactory(FewHeaders.FACTORY)
+                .setTrailersFactory(FewHeaders.FACTORY)
+                .setMaxChunkSize(PIECE_BYTES);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
+        channel.config().setWriteBufferWaterMark(KEYLESS_UNSENT);
+        channel.pipeline().addFirst(connection.pace);
         channel.pipeline().addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), connection);
         Thread.startVirtualThread(() -> connection.answerAll(handler));
         Future<?> idleCheck = channel.eventLoop()
@@ -100,15 +132,59 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject decoded) {
+        pace.decoded(decoded instanceof HttpRequest ? InputPace.REQUEST_NANOS : InputPace.CHUNK_NANOS);
         if (decoded.decoderResult().isFailure()) {
             offer(new End(true));
         } else if (decoded instanceof HttpRequest request) {
-            offer(requestsWaiting.incrementAndGet() > MOST_REQUESTS_WAITING ? new End(false) : new Head(request));
+            offerHead(request);
         } else if (decoded instanceof HttpContent piece) {
-            if (!(piece instanceof LastHttpContent)) {
-                turns.onBulk();
-            }
-            offer(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
+            gather(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        offerChunks(false);
+        if (pace.undecodedBytes() > LARGE_BYTES) {
+            countAsLarge();
+        }
+    }
+
+    private void offerHead(HttpRequest request) {
+        int textBytes = request.decoderResult() instanceof HttpMessageDecoderResult sizes ? sizes.totalSize() : 0;
+        var head = new Head(request, textBytes + request.headers().size() * FewHeaders.HEAP_BYTES_EACH);
+        offer(requestsWaiting.incrementAndGet() > MOST_REQUESTS_WAITING ? new End(false) : head);
+        if (head.heapBytes() > LARGE_BYTES || bytesWaiting.get() > mostBytesWaiting() + LARGE_BYTES) {
+            countAsLarge();
+        }
+    }
+
+    private void gather(byte[] bytes, boolean isLast) {
+        if (!isLast) {
+            shared.turns().onBulk();
+        }
+        if (chunks == null && (isLast || bytes.length >= PIECE_BYTES / 8)) {
+            offer(new Piece(bytes, isLast));
+            return;
+        }
+        chunks = chunks == null ? new ByteArrayOutputStream() : chunks;
+        chunks.writeBytes(bytes);
+        if (isLast || chunks.size() >= PIECE_BYTES) {
+            offerChunks(isLast);
+        }
+    }
+
+    private void offerChunks(boolean isLast) {
+        if (chunks != null) {
+            offer(new Piece(chunks.toByteArray(), isLast));
+            chunks = null;
+        }
+    }
+
+    /** For as long as it is open, since the decoder's buffers never shrink. */
+    private void countAsLarge() {
+        if (placeAmongLarge == null) {
+            placeAmongLarge = Port.admit(channel, shared.large());
         }
     }
 
@@ -146,7 +222,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     void send(HttpObject part) throws IOException {
         ChannelFuture sent = channel.writeAndFlush(part);
         if (!channel.isWritable()) {
-            turns.onBulk();
+            shared.turns().onBulk();
             if (!sent.awaitUninterruptibly().isSuccess()) {
                 throw new IOException("the client has gone", sent.cause());
             }
@@ -155,6 +231,40 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     void keep() {
         place.keep();
+        Optional.ofNullable(placeAmongLarge).ifPresent(ConnectionLimit.Place::keep);
+        startKeyedCall(true);
+    }
+
+    boolean keepFor(ConnectionLimit.Reading kind) {
+        boolean kept = place.keepFor(kind);
+        if (kept) {
+            startKeyedCall(kind == ConnectionLimit.Reading.BY_EDITOR);
+        }
+        return kept;
+    }
+
+    private void startKeyedCall(boolean byEditor) {
+        isInKeyedCall = true;
+        channel.config().setWriteBufferWaterMark(WriteBufferWaterMark.DEFAULT);
+        if (byEditor && !isEditor) {
+            isEditor = true;
+            channel.eventLoop().execute(() -> {
+                pace.setFree();
+                setReading();
+            });
+        }
+    }
+
+    void rest() {
+        place.rest();
+        Optional.ofNullable(placeAmongLarge).ifPresent(ConnectionLimit.Place::rest);
+        if (isInKeyedCall) {
+            restedNanos = System.nanoTime();
+            isInKeyedCall = false;
+        }
+        if (!isEditor) {
+            channel.config().setWriteBufferWaterMark(KEYLESS_UNSENT);
+        }
     }
 
     void hangUp() {
@@ -173,15 +283,22 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         return hasLeft;
     }
 
+    /** A call with no key gets no more time than an idle connection. */
     private void endIfIdle() {
-        if (!isInCall && System.nanoTime() - restedNanos >= IDLE.toNanos()) {
-            offer(new End(false));
+        if (isInKeyedCall || System.nanoTime() - restedNanos < IDLE.toNanos()) {
+            return;
         }
+        if (timedOut) {
+            hangUp(); // It does not take its answer.
+        }
+        timedOut = true;
+        offer(new End(false));
     }
 
     private void offer(Part part) {
         if (!ended) {
             ended = part instanceof End;
+            bytesWaiting.addAndGet(part.heapBytes());
             parts.add(part);
             setReading();
         }
@@ -189,13 +306,19 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Only on the channel's loop, so that a pause and a resumption can't pass each other. */
     private void setReading() {
-        channel.config().setAutoRead(parts.size() < MOST_PARTS_WAITING);
+        channel.config().setAutoRead(bytesWaiting.get() < mostBytesWaiting() && !pace.isPaused());
+    }
+
+    private int mostBytesWaiting() {
+        return isEditor ? EDITORS_BYTES_WAITING : MOST_BYTES_WAITING;
     }
 
     private Part take() throws IOException {
         try {
             Part part = parts.take();
-            if (parts.size() == MOST_PARTS_WAITING / 2) {
+            int left = bytesWaiting.addAndGet(-part.heapBytes());
+            int half = mostBytesWaiting() / 2;
+            if (left < half && left + part.heapBytes() >= half) {
                 channel.eventLoop().execute(this::setReading);
             }
             if (part instanceof End) {
@@ -211,9 +334,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void answerAll(WebServer.Handler handler) {
         try {
             while (answerNext(handler)) {
-                place.rest();
                 restedNanos = System.nanoTime();
-                isInCall = false;
             }
         } catch (IOException e) {
             LOG.debug("A connection broke off", e);
@@ -222,7 +343,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
                 LOG.error("A request failed", e);
             }
         } finally {
-            place.rest();
+            rest();
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
@@ -230,11 +351,12 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Returns whether another request may follow. */
     private boolean answerNext(WebServer.Handler handler) throws IOException {
         Part next = take();
-        isInCall = true;
-        if (!(next instanceof Head(HttpRequest head))) {
+        restedNanos = System.nanoTime();
+        if (!(next instanceof Head part)) {
             return next.equals(new End(true)) && refuse();
         }
         requestsWaiting.decrementAndGet();
+        HttpRequest head = part.request();
         WebRequest request;
         try {
             request = new WebRequest(this, head, new URI(head.uri()));

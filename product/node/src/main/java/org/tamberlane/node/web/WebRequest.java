@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.port.ConnectionLimit;
 
 /** One request and its answer. One thread at a time may read or write, and both wait for the client. */
 public final class WebRequest {
@@ -32,6 +33,7 @@ public final class WebRequest {
     public static final long UNKNOWN_LENGTH = -1;
 
     private static final int CHUNK_BYTES = 16 << 10;
+    private static final int MOST_COPIED_BYTES = 32 << 10;
 
     /** A body that was left unread is skipped up to this size. Past it, the connection closes. */
     private static final int MOST_SKIPPED_BYTES = 64 << 10;
@@ -77,9 +79,19 @@ public final class WebRequest {
         return body;
     }
 
-    /** The client has shown a key, so no newcomer takes this connection's place. */
+    /** The client has shown a key for an edit, so no newcomer takes this connection's place. */
     public void keepConnection() {
         connection.keep();
+    }
+
+    /** As {@link #keepConnection}, for a read. It is false if such calls have their share of the port already. */
+    public boolean keepConnectionFor(ConnectionLimit.Reading kind) {
+        return connection.keepFor(kind);
+    }
+
+    /** The call is answered. While the rest of its body is skipped, the connection counts as idle. */
+    public void releaseConnection() {
+        connection.rest();
     }
 
     /** Makes a read or write that waits for the client fail. Any thread may call it. */
@@ -136,6 +148,7 @@ public final class WebRequest {
             connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
             answered = true;
         }
+        releaseConnection();
         return answered && body.readNBytes(MOST_SKIPPED_BYTES).length < MOST_SKIPPED_BYTES && keepsAlive();
     }
 
@@ -192,9 +205,9 @@ public final class WebRequest {
             if (length > bytesLeft) {
                 throw new IllegalStateException("the answer is longer than its head says");
             }
-            if (length > 0) {
-                ByteBuf copy = Unpooled.copiedBuffer(bytes, offset, length);
-                bytesLeft -= length;
+            for (int done = 0; done < length; done += MOST_COPIED_BYTES) {
+                ByteBuf copy = Unpooled.copiedBuffer(bytes, offset + done, Math.min(MOST_COPIED_BYTES, length - done));
+                bytesLeft -= copy.readableBytes();
                 answered = bytesLeft == 0;
                 connection.send(answered ? new DefaultLastHttpContent(copy) : new DefaultHttpContent(copy));
             }

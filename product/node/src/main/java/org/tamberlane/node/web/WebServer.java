@@ -29,6 +29,12 @@ public final class WebServer implements AutoCloseable {
 
     private static final Duration TURN = Duration.ofMillis(10);
 
+    /** One connection in so many may have sent a large head. */
+    private static final int LARGE_DIVISOR = 16;
+
+    /** What a port's connections share. */
+    record Shared(Turns turns, ConnectionLimit large, AtomicInteger paused) {}
+
     private final Turns turns = new Turns();
     private final AtomicInteger calls = new AtomicInteger();
     private final @Nullable SslContext tls;
@@ -52,11 +58,12 @@ public final class WebServer implements AutoCloseable {
 
     /** Returns the port. */
     public int listen(Address address) {
+        var shared = new Shared(turns, limit.part(LARGE_DIVISOR), new AtomicInteger());
         return Port.open(address, loop, limit, (channel, place) -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
-            WebConnection.serve(channel, place, turns, this::serve);
+            WebConnection.serve(channel, place, shared, this::serve);
         });
     }
 

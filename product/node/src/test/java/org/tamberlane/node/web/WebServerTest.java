@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,58 @@ class WebServerTest {
 
             assertThat(new String(keyed.getInputStream().readAllBytes(), UTF_8)).endsWith("kept");
         }
+    }
+
+    @Test
+    void refusesMoreThanAHundredHeadersOrTrailers() throws IOException {
+        assertThat(ask("GET /count HTTP/1.1\r\n" + "a:\r\n".repeat(100) + "\r\n"))
+                .endsWith("<0>");
+        assertThat(ask("GET /count HTTP/1.1\r\n" + "a:\r\n".repeat(101) + "\r\n"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(ask("POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + "a:\r\n".repeat(101)
+                        + "\r\n"))
+                .isEmpty();
+    }
+
+    @Test
+    void onlySomeConnectionsMayHoldLargeHeads() throws Exception {
+        List<Socket> crowd = new ArrayList<>();
+        try (var roomy = new WebServer(null, new ConnectionLimit(() -> 512))) {
+            port = roomy.listen(new Address("127.0.0.1", 0));
+            var closed = new Semaphore(0);
+            for (int i = 0; i < 100; i++) {
+                var socket = new Socket("127.0.0.1", port);
+                crowd.add(socket);
+                socket.getOutputStream().write(("GET /" + "a".repeat(30_000)).getBytes(UTF_8));
+                Thread.startVirtualThread(() -> {
+                    try {
+                        socket.getInputStream().read();
+                    } catch (IOException reset) {
+                        // Also an end.
+                    }
+                    closed.release();
+                });
+            }
+
+            assertThat(closed.tryAcquire(100 - 512 / 16, 30, TimeUnit.SECONDS)).isTrue();
+            assertThat(ask("GET /" + "a".repeat(30_000) + " HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
+        } finally {
+            for (Socket socket : crowd) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void inputWithNoKeyIsHeldToItsShareOfTheThread() throws IOException {
+        int chunks = 500_000;
+        long startNanos = System.nanoTime();
+
+        assertThat(ask("POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + "1\r\na\r\n".repeat(chunks)
+                        + "0\r\n\r\n"))
+                .endsWith("<" + chunks + ">");
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(3L * chunks * InputPace.CHUNK_NANOS);
     }
 
     private String ask(String requests) throws IOException {
