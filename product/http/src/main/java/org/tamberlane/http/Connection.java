@@ -50,11 +50,19 @@ final class Connection implements Responder {
     private boolean keyed;
     private boolean sentUrgent;
     private boolean patient;
+    /** The unfinished request's head has been asked for a key, and has one. */
+    private boolean headSeen;
+
+    private boolean headKeyed;
+    /** Read since it last showed a key. */
+    private long keylessBytes;
+
     /** It waits for a ration, and is not polled for input. */
     private boolean setAside;
     /** An earlier request's answer is the last. */
     private boolean ended;
 
+    private boolean wasCut;
     private boolean closed;
 
     // Of the request being handled.
@@ -79,6 +87,8 @@ final class Connection implements Responder {
         }
         requests.feed(input, from, to);
         int others = 0;
+        int handled = 0;
+        keylessBytes += Math.max(to - from, Rations.BYTES_PER_REQUEST);
         for (Request next; (next = peek(requests)) != null; requests.advance()) {
             take(next.closes() || (worker.isDraining() && !requests.hasMore()));
             arrivalNanos = earliestOf(unfinishedSinceNanos, next.receivedMillis());
@@ -88,7 +98,9 @@ final class Connection implements Responder {
             sentUrgent |= kind == Kind.URGENT;
             others += kind == Kind.URGENT ? 0 : 1;
             patient = others > (sentUrgent ? 1 : 0);
-            if (!keyed && kind != Kind.KEYLESS) {
+            handled++;
+            headSeen = headKeyed = false;
+            if (kind != Kind.KEYLESS) {
                 markKeyed();
             }
         }
@@ -100,6 +112,11 @@ final class Connection implements Responder {
             reader = requests;
             greet(requests);
         }
+        if (headKeyed) {
+            markKeyed();
+        } else if (handled == others) {
+            worker.rations.countRead(to - from, handled);
+        }
     }
 
     private @Nullable Request peek(RequestReader requests) {
@@ -109,6 +126,7 @@ final class Connection implements Responder {
             } catch (RefusedException e) {
                 take(true);
                 send(e.refusal().answer());
+                headSeen = headKeyed = false;
             }
         }
     }
@@ -153,8 +171,9 @@ final class Connection implements Responder {
     /** Looks at the head of a request whose body is still to come. */
     private void greet(RequestReader requests) {
         Request head = requests.peekHead();
-        if (head != null && !keyed && worker.handler.showsKey(head)) {
-            markKeyed();
+        if (head != null && !headSeen) {
+            headSeen = true;
+            headKeyed = worker.handler.showsKey(head);
         }
         if (head != null && !ended && requests.takeExpectation()) {
             take(false);
@@ -163,8 +182,11 @@ final class Connection implements Responder {
     }
 
     private void markKeyed() {
-        keyed = true;
-        socket.markKeyed();
+        keylessBytes = 0;
+        if (!keyed) {
+            keyed = true;
+            socket.markKeyed();
+        }
     }
 
     @Override
@@ -273,9 +295,12 @@ final class Connection implements Responder {
         }
         boolean answered = socket.hasOutputEnded() || (waiting == 0 && socket.unsentBytes() == 0);
         closed = answered && socket.hasInputEnded();
-        int nowHeld = closed || socket.hasOutputEnded()
-                ? 0
-                : (reader == null ? 0 : reader.heldBytes()) + postponedBytes + socket.heldBytes();
+        if (reader != null && socket.hasOutputEnded()) {
+            // Only a notice can still matter, and its head says all.
+            reader.dropLargeBody();
+        }
+        int nowHeld =
+                closed || wasCut ? 0 : (reader == null ? 0 : reader.heldBytes()) + postponedBytes + socket.heldBytes();
         worker.countHeld(nowHeld - heldBytes);
         heldBytes = nowHeld;
         if (closed) {
@@ -295,18 +320,26 @@ final class Connection implements Responder {
                 || (waiting < MOST_WAITING_ANSWERS && postponedBytes == 0 && socket.unsentBytes() < MOST_UNSENT_BYTES);
     }
 
-    /** Whether its next requests are likely to have no deadline. A bid connection may carry a notice now and then. */
+    /**
+     * Whether its next input is likely to have no deadline: its last requests had none, or it has sent more than a head and shown
+     * no key. A bid connection may carry a notice now and then.
+     */
     boolean isPatient() {
-        return patient;
+        return patient || keylessBytes > RequestReader.MAX_HEAD_BYTES;
+    }
+
+    /** Whether it is likely to bring notices. */
+    boolean needsRoom() {
+        return patient && keyed;
     }
 
     boolean isUrgent() {
-        return sentUrgent && !patient;
+        return sentUrgent && !isPatient();
     }
 
     /** How much to read next. All that is read is handled at once, so a connection gets large reads only by needing them. */
     int readBytes(boolean rationLeft) {
-        if (patient) {
+        if (isPatient()) {
             return PATIENT_READ_BYTES;
         }
         if (!keyed && !rationLeft) {
@@ -358,6 +391,7 @@ final class Connection implements Responder {
     }
 
     void cut() {
+        wasCut = true;
         worker.outbox.flush();
         socket.cut();
     }

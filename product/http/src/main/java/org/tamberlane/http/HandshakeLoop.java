@@ -18,14 +18,26 @@ import org.tamberlane.http.socket.SocketThread;
  *
  * <p>A turn answers one hello, so that a finished handshake's request waits for no more. It takes the newest, since in a
  * crowd the oldest clients give up before their handshakes can end.
+ *
+ * <p>A handshake that has been read from can hold 48 KiB of native memory, so only so many are under way. Other hellos wait in
+ * the kernel.
  */
 final class HandshakeLoop {
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** In all loops. */
+    private static final int MOST_UNDER_WAY = 1_024;
+
+    private static final int LEAST_UNDER_WAY = 128;
+
+    /** So long after our reply, a client that has not finished gives way to one that waits. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final class Handshake {
         final ClientSocket socket;
         final long startNanos = System.nanoTime();
         boolean answered;
+        long repliedNanos;
 
         Handshake(ClientSocket socket) {
             this.socket = socket;
@@ -39,13 +51,20 @@ final class HandshakeLoop {
     /** Their hellos wait unread. */
     private final SequencedSet<Handshake> greeted = new LinkedHashSet<>();
 
+    /** Those under way, oldest first: with part of a hello, and with our reply to a whole one. */
+    private final SequencedSet<Handshake> partial = new LinkedHashSet<>();
+
+    private final SequencedSet<Handshake> replied = new LinkedHashSet<>();
+    private final int mostUnderWay;
+
     private final byte[] input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
     private final BiConsumer<ClientSocket, byte[]> next;
     private final Thread thread;
     private volatile boolean closing;
 
     /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
-    HandshakeLoop(BiConsumer<ClientSocket, byte[]> next) {
+    HandshakeLoop(int loops, BiConsumer<ClientSocket, byte[]> next) {
+        mostUnderWay = Math.max(MOST_UNDER_WAY / loops, LEAST_UNDER_WAY);
         this.next = next;
         thread = HttpListener.startThread("http-handshake", this::run);
     }
@@ -65,8 +84,9 @@ final class HandshakeLoop {
             }
             long nowNanos = System.nanoTime();
             cutOverdue(nowNanos);
+            boolean mayAnswer = !greeted.isEmpty() && makeRoom(nowNanos);
             // The tick keeps the clock fresh, for as long as there is a connection to date.
-            int ready = sockets.poller.poll(!greeted.isEmpty() ? 0 : oldestFirst.isEmpty() ? -1 : 1);
+            int ready = sockets.poller.poll(mayAnswer ? 0 : oldestFirst.isEmpty() ? -1 : 1);
             sockets.clock.polled(nowNanos, ready);
             for (int i = 0; i < ready; i++) {
                 Handshake handshake = oldestFirst.get(sockets.poller.file(i));
@@ -74,7 +94,7 @@ final class HandshakeLoop {
                     hear(handshake);
                 }
             }
-            if (!greeted.isEmpty()) {
+            if (!greeted.isEmpty() && (mayAnswer || hasRoom())) {
                 answer(greeted.removeLast());
             }
         }
@@ -90,28 +110,51 @@ final class HandshakeLoop {
         }
     }
 
+    private boolean hasRoom() {
+        return partial.size() + replied.size() < mostUnderWay;
+    }
+
+    /** Half a hello costs its sender nothing, so those go first. The last few may be honest ones in two packets. */
+    private boolean makeRoom(long nowNanos) {
+        if (hasRoom()) {
+            return true;
+        }
+        if (partial.size() > mostUnderWay / 8) {
+            partial.removeFirst().socket.cut();
+        } else if (nowNanos - replied.getFirst().repliedNanos > PATIENCE_NANOS) {
+            replied.removeFirst().socket.cut();
+        }
+        return hasRoom();
+    }
+
     private void hear(Handshake handshake) {
         if (handshake.answered) {
-            step(handshake.socket);
+            step(handshake);
         } else if (greeted.add(handshake)) {
             handshake.socket.watchHangUp();
         } else {
             greeted.remove(handshake);
             handshake.socket.close();
-            forget(handshake.socket);
+            forget(handshake);
         }
     }
 
     private void answer(Handshake handshake) {
         handshake.answered = true;
+        partial.add(handshake);
         handshake.socket.dateFrom(System.nanoTime());
-        step(handshake.socket);
+        step(handshake);
     }
 
-    private void step(ClientSocket socket) {
+    private void step(Handshake handshake) {
+        ClientSocket socket = handshake.socket;
         socket.sendUnsent();
         int length = socket.receive(input, 0, ClientSocket.MOST_READ_BYTES);
         if (socket.isInHandshake() && !socket.hasInputEnded()) {
+            if (socket.hasReplied() && partial.remove(handshake)) {
+                handshake.repliedNanos = System.nanoTime();
+                replied.add(handshake);
+            }
             socket.watch(true);
             return;
         }
@@ -121,11 +164,13 @@ final class HandshakeLoop {
             socket.unwatch();
             next.accept(socket, Arrays.copyOf(input, length));
         }
-        forget(socket);
+        forget(handshake);
     }
 
-    private void forget(ClientSocket socket) {
-        oldestFirst.remove(socket.fd);
+    private void forget(Handshake handshake) {
+        oldestFirst.remove(handshake.socket.fd);
+        partial.remove(handshake);
+        replied.remove(handshake);
         connectionCount.decrementAndGet();
     }
 

@@ -41,8 +41,9 @@ public final class HttpListener implements AutoCloseable {
         for (int i = 0; i < settings.threads(); i++) {
             workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i)));
         }
-        handshakeLoops = Stream.generate(() -> new HandshakeLoop(this::serve))
-                .limit(settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2))
+        int loops = settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2);
+        handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve))
+                .limit(loops)
                 .toList();
         kernelGuarded = settings.kernelGuard() && workers.stream().allMatch(Worker::openGuard);
         workers.getFirst().lookAfter(acceptor);

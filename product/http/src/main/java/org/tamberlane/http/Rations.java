@@ -14,6 +14,9 @@ final class Rations {
     /** Each urgent request may bring another, so they can't crowd those out. */
     private static final int PATIENT_PER_URGENT = 2;
 
+    /** So many bytes of empty lines or tiny chunks cost as much as a request, and so does a read of fewer. */
+    static final int BYTES_PER_REQUEST = 512;
+
     /** Each costs about as much as a request. */
     private static final int LEAST_CLOSES = 32;
 
@@ -43,7 +46,7 @@ final class Rations {
 
     /** Sets a connection aside if it must not be read now. */
     boolean setsAside(Connection connection) {
-        if (!connection.isPatient() || (patientLeft > 0 && (room || !connection.isKeyed()))) {
+        if (!connection.isPatient() || (patientLeft > 0 && (room || !connection.needsRoom()))) {
             return false;
         }
         connection.setAside(true);
@@ -63,6 +66,11 @@ final class Rations {
         } else {
             patientLeft--;
         }
+    }
+
+    /** Counts a read that served no urgent request, beyond the {@code requests} in it that were counted. */
+    void countRead(int bytes, int requests) {
+        patientLeft -= Math.max(0, Math.ceilDiv(bytes, BYTES_PER_REQUEST) - 2 * requests);
     }
 
     boolean hasQueue() {

@@ -1,11 +1,13 @@
 package org.tamberlane.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +56,26 @@ class HandshakeCrowdTest extends ListenerRig {
         assertThat(unanswered).isPositive();
         assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
         await(() -> listener.connections() == 2);
+    }
+
+    @Test
+    void unfinishedHellosAreFewAndCloseNoHandshakeThatIsUnderWay() throws Exception {
+        Socket underWay = connectTcp();
+        clients.add(new RawClient(underWay));
+        underWay.getOutputStream().write(hello());
+        assertThat(underWay.getInputStream().read()).isPositive();
+        long startNanos = System.nanoTime();
+        for (int i = 0; i < CROWD; i++) {
+            clients.add(new RawClient(connectTcp()).send("\26\3\1\77\0" + "\1".repeat(1_000)));
+        }
+
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        await(() -> listener.connections() <= 1_024 + 1);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .as("sooner than handshakes time out")
+                .isLessThan(Duration.ofSeconds(10));
+        underWay.setSoTimeout(200);
+        assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(underWay.getInputStream()::readAllBytes);
     }
 
     @Test

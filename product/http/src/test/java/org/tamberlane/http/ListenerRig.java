@@ -56,6 +56,7 @@ abstract class ListenerRig {
     final List<Socket> tcpSockets = new ArrayList<>();
     final Set<Thread> workers = ConcurrentHashMap.newKeySet();
     final BlockingQueue<Long> backlogs = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> bodyLengths = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
@@ -99,6 +100,7 @@ abstract class ListenerRig {
                 case "/win", "/defer" -> {
                     int ticket = responder.defer();
                     wins.incrementAndGet();
+                    bodyLengths.add(request.body().remaining());
                     deferred.add(answer -> answers.give(ticket, answer));
                     return Kind.PATIENT;
                 }
@@ -113,7 +115,7 @@ abstract class ListenerRig {
                 }
                 case "/work" -> {
                     workers.add(Thread.currentThread());
-                    LockSupport.parkNanos(500_000);
+                    sleep(Duration.ofNanos(500_000));
                     backlogs.add(responder.backlogNanos(System.nanoTime()));
                     responder.send(Answer.NO_CONTENT);
                 }
@@ -164,6 +166,14 @@ abstract class ListenerRig {
         frozen.acquire();
     }
 
+    /** One park can end at once, as it does when the thread has been unparked before. */
+    static void sleep(Duration time) {
+        long endNanos = System.nanoTime() + time.toNanos();
+        while (endNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(endNanos - System.nanoTime());
+        }
+    }
+
     static void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(5);
@@ -197,8 +207,7 @@ abstract class ListenerRig {
                     public void write(byte[] bytes, int from, int length) throws IOException {
                         int early = splitsWrites ? length / 2 : 0;
                         out.write(bytes, from, early);
-                        LockSupport.parkNanos(
-                                splitsWrites ? TimeUnit.MILLISECONDS.toNanos(2 * SHORT_DEADLINE_MILLIS) : 0);
+                        sleep(Duration.ofMillis(splitsWrites ? 2 * SHORT_DEADLINE_MILLIS : 0));
                         out.write(bytes, from + early, length - early);
                     }
                 };

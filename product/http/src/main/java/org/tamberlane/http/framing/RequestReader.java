@@ -50,6 +50,7 @@ public final class RequestReader {
     private int trailerBytes;
     private boolean skipping;
     private boolean lost;
+    private boolean bodyDropped;
 
     public RequestReader(int maxBodyBytes, Gunzip gunzip) {
         this.maxBodyBytes = maxBodyBytes;
@@ -88,7 +89,7 @@ public final class RequestReader {
             lost = e.refusal() != Refusal.BODY_TOO_LARGE;
             throw e;
         }
-        request.locate(bytes, start, start + bodyStart, start + bodyEnd);
+        request.locate(bytes, start, start + bodyStart, start + (bodyDropped ? bodyStart : bodyEnd));
         return request;
     }
 
@@ -110,7 +111,7 @@ public final class RequestReader {
     public void advance() {
         start += cursor;
         cursor = trailerBytes = 0;
-        skipping = false;
+        skipping = bodyDropped = false;
         expecting = Expecting.REQUEST_LINE;
     }
 
@@ -145,6 +146,21 @@ public final class RequestReader {
             cursor = bodyEnd;
         }
         if (bytes != kept) {
+            moveToOwnBuffer(end - start);
+        }
+    }
+
+    /** After {@link #keepRest}, lets go of an unfinished body that is larger than a head. Its request will have an empty one. */
+    public void dropLargeBody() {
+        boolean inBody =
+                expecting.compareTo(Expecting.BODY) >= 0 && expecting != Expecting.NOTHING && !skipping && !lost;
+        if (inBody && bodyEnd - bodyStart > MAX_HEAD_BYTES) {
+            bodyDropped = true;
+            System.arraycopy(bytes, start + cursor, bytes, start + bodyStart, end - start - cursor);
+            end -= cursor - bodyStart;
+            cursor = bodyEnd = bodyStart;
+        }
+        if (kept.length > end - start + 2 * MAX_HEAD_BYTES) {
             moveToOwnBuffer(end - start);
         }
     }

@@ -37,6 +37,7 @@ public final class ClientSocket {
     /** The arrival of a TLS record that is not whole yet. */
     private long recordNanos;
 
+    private boolean replied;
     private boolean readFull;
     private boolean endExpected;
     private boolean inputEnded;
@@ -125,6 +126,7 @@ public final class ClientSocket {
         recordNanos = end > at ? earliestNanos : arrivalNanos;
         inputEnded = tls.hasEnded();
         if (tls.hasReply()) {
+            replied = true;
             send(NONE, 0, 0);
         }
         return end;
@@ -247,6 +249,11 @@ public final class ClientSocket {
 
     public boolean isInHandshake() {
         return tls != null && !tls.isEstablished();
+    }
+
+    /** Whether TLS has answered the client, as it does once a hello is whole. */
+    public boolean hasReplied() {
+        return replied;
     }
 
     /** Tells the client that no more will be sent. Nothing may be unsent. */

@@ -1,16 +1,21 @@
 package org.tamberlane.http.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.StructLayout;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,10 +27,8 @@ class DeadlineGuardTest {
     private Socket receiver;
 
     @BeforeEach
-    void connect() throws IOException {
-        Optional<IoUring> plain = IoUring.open();
-        assumeTrue(plain.isPresent(), "this kernel offers no io_uring");
-        plain.get().close();
+    void connect() throws Throwable {
+        assumeTrue(kernelOffersIoUring(), "this kernel is older than 6.0, or forbids io_uring");
         guard = DeadlineGuard.open().orElseThrow();
         var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         receiver = new Socket(server.address().getAddress(), server.address().getPort());
@@ -33,6 +36,28 @@ class DeadlineGuardTest {
             sender = Libc.accept(server.fd());
         } while (sender == -Libc.EAGAIN);
         Libc.close(server.fd());
+    }
+
+    /** Asks with none of the product's code. A kernel that allows the call finds fault with its null parameters. */
+    @SuppressWarnings("restricted")
+    private static boolean kernelOffersIoUring() throws Throwable {
+        int ioUringSetup = 425;
+        int efault = 14;
+        Linker linker = Linker.nativeLinker();
+        MethodHandle syscall = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1),
+                Linker.Option.captureCallState("errno"));
+        try (Arena arena = Arena.ofConfined()) {
+            StructLayout layout = Linker.Option.captureStateLayout();
+            MemorySegment state = arena.allocate(layout);
+            var _ = (long) syscall.invokeExact(state, (long) ioUringSetup, 1L, 0L);
+            int errno =
+                    state.get(ValueLayout.JAVA_INT, layout.byteOffset(MemoryLayout.PathElement.groupElement("errno")));
+            return errno == efault
+                    && Integer.parseInt(System.getProperty("os.version").split("\\.", -1)[0]) >= 6;
+        }
     }
 
     @AfterEach
