@@ -21,7 +21,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * simulator runs, to which were added watermarks, priced repeats of unpriced wins, three more days and a win past the
  * horizon. That of 346d2d1 has simulator runs, and random stories of midnights, wrong dates, zone edits across the date
  * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs. That of
- * 8187283 has simulator runs with corrections, write-offs and changes of the win window.
+ * 8187283 has simulator runs with corrections, write-offs and changes of the win window. That of b6e10370 has those,
+ * wins past the horizon and a wrong date.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -37,6 +38,7 @@ class ReleasedLogTest {
         List<Log> logs = logsOf("f5b803d");
         logs.addAll(logsOf("346d2d1"));
         logs.addAll(logsOf("8187283"));
+        logs.addAll(logsOf("b6e10370"));
         return logs;
     }
 

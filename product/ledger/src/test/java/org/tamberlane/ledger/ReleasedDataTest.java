@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1 and 8187283 stored must open whole. Never make an archive again with a
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283 and b6e10370 stored must open whole. Never make an archive again with a
  * later version.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
@@ -31,13 +31,15 @@ import org.tamberlane.campaign.json.Json;
  * clocks were set to 2098, so that their days never age out of the history. That of f5b803d has three days in four time
  * zones, and its replicas' snapshots are hundreds of entries apart. That of 346d2d1 has three days too, with zone edits
  * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
+ * That of b6e10370 has a midnight, zeros, wins without a price or a multiplier, corrections and keyed edits.
  */
 @ParameterizedClass
 @CsvSource({
     "0.1.0, ''",
     "f5b803d, &from=2097-12-27&to=2098-01-03",
     "346d2d1, &from=2097-12-27&to=2098-01-03",
-    "8187283, &from=2097-12-27&to=2098-01-03"
+    "8187283, &from=2097-12-27&to=2098-01-03",
+    "b6e10370, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedDataTest {
