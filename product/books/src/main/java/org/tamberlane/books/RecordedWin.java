@@ -10,7 +10,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * How a win stands in the books, after any corrections.
  *
- * @param day the epoch day whose spend has it
+ * @param day the epoch day whose spend has it, or its last correction
  * @param aboveBidNanoUsd the part of its cost that no campaign could be charged
  * @param basis the kind of the notice that gave its cost
  */

@@ -49,7 +49,7 @@ public record WinRow(
         return recorded.timing();
     }
 
-    /** The budget day of the bid, unless that was final before the win reached the ledger. */
+    /** The budget day of the bid, unless that was final before this row's notice reached the ledger. */
     public LocalDate day() {
         return LocalDate.ofEpochDay(recorded.day());
     }

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.report.Totals;
@@ -59,6 +61,45 @@ class ManyCorrectionsTest {
         settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
         assertThat(story.spend().totals()).isEqualTo(new Totals(WINS * DOLLAR, 0, 0, 0, WINS, 0));
         assertThat(story.held()).isZero();
+    }
+
+    /** With many shards, each has little room, so that these few wins fill it several times. */
+    @ParameterizedTest
+    @CsvSource({
+        "WIN_WITHOUT_MULTIPLIER, 250000000, false",
+        "WIN_WITHOUT_MULTIPLIER, 0, false",
+        "UNPRICED_WIN, 1000000000, false",
+        "WIN, 250000000, true"
+    })
+    void theBooksDoNotGrowWithWinsThatMayBeCorrected(Notice.Kind kind, long firstNanoUsd, boolean writtenOff) {
+        int wins = 4 * WINS;
+        story = new Story(wins);
+        story.apply(new Command.Configure(new BooksSettings(300_000, 3_600_000, 92, 64, 0)));
+        List<Bid> bids = bids(story.holder().want(wins), wins);
+        if (writtenOff) {
+            story.put(Story.campaign(0));
+            story.pass(2 * Story.UNTIL_CLOSED);
+        }
+
+        settle(bids, kind, firstNanoUsd, Custody.NONE);
+        story.wins.clear();
+
+        assertThat(Story.bytes(story.books.capture())).hasSizeLessThan(1_300_000);
+        story.restart();
+        List<Bid> some = new Random(1)
+                .ints(20_000, 0, wins)
+                .distinct()
+                .mapToObj(bids::get)
+                .toList();
+        settle(some, Notice.Kind.WIN_WITHOUT_MULTIPLIER, DOLLAR / 4, Custody.NONE);
+        settle(some, Notice.Kind.WIN, DOLLAR / 2, Custody.NONE);
+        settle(some, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        long addedNanoUsd = writtenOff ? 0 : some.size() * (DOLLAR / 2 - firstNanoUsd);
+        assertThat(story.spend().totals())
+                .isEqualTo(
+                        writtenOff
+                                ? new Totals(0, 0, 0, wins * firstNanoUsd, wins, wins)
+                                : new Totals(wins * firstNanoUsd + addedNanoUsd, 0, 0, 0, wins, 0));
     }
 
     @Test

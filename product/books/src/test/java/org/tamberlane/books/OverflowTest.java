@@ -125,7 +125,7 @@ class OverflowTest {
 
     private void readBack() throws IOException {
         byte[] written = Story.bytes(story.books.capture());
-        story.books = Books.read(new ByteArrayInputStream(written));
+        story.books = Books.read(new ByteArrayInputStream(written), story.history);
         assertThat(Story.bytes(story.books.capture())).isEqualTo(written);
     }
 }

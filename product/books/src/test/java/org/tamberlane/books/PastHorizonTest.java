@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
@@ -24,17 +24,29 @@ import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.Format;
 
 /** A bidder forwards wins from its spool after a partition that outlasted the horizon. */
+@ParameterizedClass
+@ValueSource(ints = {Format.KEPT_FOR_CORRECTIONS, Format.LASTING_WINS})
 class PastHorizonTest {
     private static final long TWO_HOURS = 7_200_000;
 
-    private final Story story = new Story(10);
-    private final Story.Holder holder = story.holder().want(2);
-    private final Bid first = holder.bid();
-    private final Bid second = holder.bid();
-    private long keptFromMillis;
-    private long nowNanos;
+    private final int format;
+    private final Story story;
+    private final Story.Holder holder;
+    private final Bid first;
+    private final Bid second;
+    private final Spool spool;
+
+    PastHorizonTest(int format) {
+        this.format = format;
+        story = new Story(10, format);
+        spool = new Spool(story);
+        holder = story.holder().want(2);
+        first = holder.bid();
+        second = holder.bid();
+    }
 
     @Test
     void eachIsRecordedOnceThoughCommittedBeforeOrForwardedTwice() {
@@ -42,7 +54,7 @@ class PastHorizonTest {
         story.pass(TWO_HOURS);
 
         for (int i = 0; i < 2; i++) {
-            assertThat(forward(spooled(first), spooled(second), spooled(second)))
+            assertThat(spool.forward(spooled(first), spooled(second), spooled(second)))
                     .containsExactly(Receipt.SAVED, Receipt.SAVED, Receipt.SAVED);
         }
 
@@ -58,7 +70,7 @@ class PastHorizonTest {
         DaySpend ofBid = story.spend("2027-01-04");
         assertThat(ofBid.isFinal()).isTrue();
 
-        forward(spooled(first));
+        spool.forward(spooled(first));
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
         assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
@@ -71,9 +83,9 @@ class PastHorizonTest {
         story.wall("2027-01-05T00:00:01Z");
         story.pass(TWO_HOURS);
 
-        forward(new Notice(
+        spool.forward(new Notice(
                 Notice.Kind.WIN_WITHOUT_MULTIPLIER, first, 0, 0, spooled(first).custody()));
-        forward(spooled(first));
+        spool.forward(spooled(first));
 
         assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
     }
@@ -83,8 +95,8 @@ class PastHorizonTest {
         story.notify(new Notice(Notice.Kind.UNPRICED_WIN, first, DOLLAR, 0));
         story.pass(TWO_HOURS);
 
-        forward(spooled(first));
-        forward(spooled(first));
+        spool.forward(spooled(first));
+        spool.forward(spooled(first));
 
         assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(DOLLAR, -DOLLAR / 2);
     }
@@ -94,20 +106,25 @@ class PastHorizonTest {
         story.pass(TWO_HOURS);
 
         assertThat(story.win(first, 0.5)).isEqualTo(Receipt.GONE);
-        assertThat(forward(spooled(second).in(new Custody(7, TWO_HOURS, true)))).containsExactly(Receipt.GONE);
+        assertThat(spool.forward(spooled(second).in(new Custody(7, TWO_HOURS, true))))
+                .containsExactly(Receipt.GONE);
 
         assertThat(story.wins).isEmpty();
         assertThat(story.books.reports().refusals().getFirst().notices()).isEqualTo(2);
     }
 
     @Test
-    void oneThatTheWinLogIsTooShortToRuleOutIsNotCharged() {
+    void oneThatTheWinLogIsTooShortToRuleOutIsChargedOnlyIfTheArchiveCan() {
         story.pass(TWO_HOURS);
-        keptFromMillis = TWO_HOURS / 2;
+        spool.expireWinLog();
 
-        forward(spooled(first));
+        spool.forward(spooled(first));
 
-        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
+        assertThat(story.spend().totals())
+                .isEqualTo(
+                        format < Format.LASTING_WINS
+                                ? new Totals(0, 0, 0, DOLLAR / 2, 1, 1)
+                                : new Totals(DOLLAR / 2, 0, 0, 0, 1, 1));
     }
 
     @Test
@@ -122,8 +139,10 @@ class PastHorizonTest {
             story.apply(notFound(holder.bid()));
         }
 
-        assertThat(story.apply(stale)).isEqualTo(Result.DONE);
-        assertThat(forward(spooled(first))).containsExactly(Receipt.SAVED);
+        // The archive forgets nothing, and so needs no finding.
+        assertThat(story.apply(stale))
+                .isInstanceOf(format < Format.LASTING_WINS ? Result.Done.class : Result.Answer.class);
+        assertThat(spool.forward(spooled(first))).containsExactly(Receipt.SAVED);
         assertThat(story.wins).hasSize(100_001);
     }
 
@@ -141,7 +160,7 @@ class PastHorizonTest {
         story.pass(3_600_000 - 300_000 + Terms.PERMIT_MILLIS + oldestPastMillis);
         List<Receipts> answers = new ArrayList<>();
         var leader = new Leader(
-                story.books, this::search, (_, _, _) -> List.of(), (_, message) -> answers.add((Receipts) message), 0);
+                story.books, spool::search, (_, _, _) -> List.of(), (_, message) -> answers.add((Receipts) message), 0);
 
         for (long millis = 0; millis < 3_000 && answers.isEmpty(); millis += 10) {
             if (millis % 750 == 0) {
@@ -149,7 +168,7 @@ class PastHorizonTest {
             }
             List<Command> entry = leader.poll(millis * Terms.NANOS_PER_MILLI);
             if (!entry.isEmpty()) {
-                leader.applied(entry.stream().map(story::apply).toList(), nowNanos);
+                leader.applied(entry.stream().map(story::apply).toList(), 0);
             }
         }
 
@@ -163,28 +182,6 @@ class PastHorizonTest {
     }
 
     private static Notice spooled(Bid bid) {
-        return new Notice(Notice.Kind.WIN, bid, DOLLAR / 2, 0, new Custody(7, bid.stampMillis(), true));
-    }
-
-    /** Repeats a batch to a new leader until it answers. */
-    private List<Receipt> forward(Notice... notices) {
-        List<Receipts> answers = new ArrayList<>();
-        var leader = new Leader(
-                story.books,
-                this::search,
-                (_, _, _) -> List.of(),
-                (_, message) -> answers.add((Receipts) message),
-                nowNanos);
-        for (int tries = 0; tries < 5 && answers.isEmpty(); tries++) {
-            leader.receive("broker", new Notices(0, 1, List.of(notices)));
-            nowNanos += 750_000_000;
-            leader.applied(leader.poll(nowNanos).stream().map(story::apply).toList(), nowNanos);
-        }
-        return answers.getFirst().receipts();
-    }
-
-    private void search(WinSearch search) {
-        story.wins.forEach(search::offer);
-        search.finish(keptFromMillis);
+        return Spool.spooled(Notice.Kind.WIN, bid, DOLLAR / 2);
     }
 }

@@ -1,5 +1,6 @@
 package org.tamberlane.books;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +79,15 @@ final class Story {
     void upgrade() {
         apply(new Command.Upgrade(Format.NEWEST));
         format = Format.NEWEST;
+    }
+
+    /** Goes on from a snapshot. */
+    void restart() {
+        try {
+            books = Books.read(new ByteArrayInputStream(bytes(books.capture())), history);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static Campaign campaign(long dailyDollars) {

@@ -17,6 +17,10 @@ final class CampaignModel {
     static final class DayModel {
         final Limit budget = new Limit();
         long chargedNanoUsd;
+
+        /** Taken back on this day from the charges of final days. */
+        long creditedNanoUsd;
+
         long writtenOffNanoUsd;
         long lateWriteOffsNanoUsd;
         long wins;
@@ -136,7 +140,7 @@ final class CampaignModel {
 
     long lifetimeExposureNanoUsd() {
         return days.values().stream()
-                .mapToLong(day -> day.chargedNanoUsd + day.atRiskNanoUsd)
+                .mapToLong(day -> day.chargedNanoUsd - day.creditedNanoUsd + day.atRiskNanoUsd)
                 .sum();
     }
 }

@@ -189,7 +189,7 @@ public final class ExchangeBooks implements Observer {
                         .spend(campaign.id, LocalDate.ofEpochDay(epochDay))
                         .orElseThrow();
                 Totals totals = spend.totals();
-                if (totals.chargedNanoUsd() != day.chargedNanoUsd
+                if (totals.chargedNanoUsd() != day.chargedNanoUsd - day.creditedNanoUsd
                         || totals.writtenOffNanoUsd().longValueExact() != day.writtenOffNanoUsd
                         || totals.wins() != day.wins
                         || spend.budgetNanoUsd() != day.budget.nanoUsd()) {

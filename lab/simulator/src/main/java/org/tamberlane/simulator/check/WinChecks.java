@@ -96,7 +96,7 @@ final class WinChecks {
             checkCorrection(sent, Objects.requireNonNull(sent.recorded), row);
             book(sent, rows.remove());
         }
-        if (prices && isSurelyBeforeHorizon(sent)) {
+        if (prices) {
             checkPriced(sent, notice);
         }
     }
@@ -142,12 +142,14 @@ final class WinChecks {
         // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
         boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
-        // A win whose own day was final stands on a later one, whose budget must not pay for it.
-        boolean onItsDay = before.day() == sent.bid.day();
+        // Once its own day is final, a later one shows the difference, and that one's budget must not pay for it.
+        boolean onItsDay = row.recorded().day() == sent.bid.day();
+        boolean chargedRightly = onItsDay
+                ? charged == price || (mayFallShort && fallsShort)
+                : charged == Math.min(price, before.chargedNanoUsd());
         if ((cost != before.costNanoUsd() && !reprices)
-                || (charged != price && !(mayFallShort && fallsShort))
-                || row.recorded().day() != before.day()
-                || (!onItsDay && charged != 0)
+                || !chargedRightly
+                || (row.recorded().day() != before.day() && isSurelyBeforeHorizon(sent))
                 || cost - row.recorded().aboveBidNanoUsd() != price
                 || cost != row.recorded().costNanoUsd()
                 || charged != row.recorded().chargedNanoUsd()) {
@@ -183,9 +185,15 @@ final class WinChecks {
             throw new Violation("the win of %s went to a final day, or to another campaign: %s", sent.bid.id(), row);
         }
         sent.recorded = row.recorded();
-        sent.campaign.charge(day, row.chargedNanoUsd());
+        long lateNanoUsd = uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
+        if (row.recorded().day() == sent.bid.day()) {
+            sent.campaign.charge(day, row.chargedNanoUsd());
+            day.lateWriteOffsNanoUsd += lateNanoUsd;
+        } else {
+            day.creditedNanoUsd -= row.chargedNanoUsd();
+            day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd);
+        }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();
-        day.lateWriteOffsNanoUsd += uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
         day.wins += row.isCorrection() ? 0 : 1;
     }
 

@@ -8,7 +8,6 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of the notice path: spools, claims, the horizon, corrections and win windows. */
 final class NoticeMutants {
     private static final String OUTCOMES = "books/state/Outcomes";
-    private static final String CORRECTABLE = "books/state/CorrectableWins";
     private static final String PERIODS = "books/state/Periods";
 
     private NoticeMutants() {}
@@ -62,7 +61,10 @@ final class NoticeMutants {
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
-                                new Edit(OUTCOMES, "return won.contains(notice) &&", "return"))
+                                new Edit(
+                                        OUTCOMES,
+                                        "return state != null && state.isSettled();",
+                                        "return state == null || state.isSettled();"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",
@@ -102,10 +104,7 @@ final class NoticeMutants {
                         .in(Scenario.OVERLOAD),
                 new Mutant(
                         "the leader leaves out only wins that are on record",
-                        new Edit(
-                                OUTCOMES,
-                                "&& won.contains(notice) && correctable.get(notice) == null",
-                                "&& correctable.get(notice) == null")),
+                        new Edit(OUTCOMES, "? isSettled(notice)", "? known.get(notice) == null || isSettled(notice)")),
                 new Mutant(
                                 "a new process claims the spool that it inherits",
                                 new Edit(
@@ -118,16 +117,18 @@ final class NoticeMutants {
                                 new Edit(OUTCOMES, "notice.isForwarded() &&", "false &&"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
-                                "past the horizon the win log tells repeats",
-                                new Edit(OUTCOMES, "before = finding.recorded();", ""))
+                                "past the horizon the archive tells repeats",
+                                new Edit("books/state/KnownWins", "hasBit || archive.hasWon(bid)", "hasBit"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                         "a readable price corrects an unpriced win",
-                        new Edit(CORRECTABLE, "unpriced.add(notice);", "")),
+                        new Edit("books/state/WinState", "out.number(AS_UNPRICED)", "out.number(AS_SETTLED)")),
                 new Mutant(
                         "a multiplier corrects a win that had none",
                         new Edit("books/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
-                new Mutant("a price corrects a win only once", new Edit(CORRECTABLE, "unpriced.remove(notice);", "")),
+                new Mutant(
+                        "a price corrects a win only once",
+                        new Edit(OUTCOMES, "known.replace(notice, WinState.of(after, keeps, state.doubtful()));", "")),
                 new Mutant(
                         "free money pays for a late win",
                         new Edit("books/state/Charges", "price <= book.uncommittedNanoUsd(day) ? price : 0", "0")),

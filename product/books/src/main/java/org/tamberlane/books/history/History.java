@@ -68,13 +68,21 @@ public final class History {
         return log;
     }
 
-    long firstShown() {
+    /** The records before this address have expired. */
+    public long firstShown() {
         return firstShown;
     }
 
-    void append(byte[] record) {
+    /** See {@link HistoryLog#recall}. */
+    public byte[] recall(long address) {
+        return log.recall(address);
+    }
+
+    /** Returns the record's address. */
+    public long append(byte[] record) {
         log.append(end, record);
         newest = end;
         end += HistoryLog.FRAME_BYTES + record.length;
+        return newest;
     }
 }

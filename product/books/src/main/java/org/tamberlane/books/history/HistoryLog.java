@@ -13,4 +13,12 @@ public interface HistoryLog {
 
     /** For any thread. It may wait for a disk or another replica, so never call it while holding the books. */
     byte[] read(long address);
+
+    /**
+     * For the thread that owns the books, which can't go on without the record. It sees all that was appended. A failure is
+     * an {@link java.io.UncheckedIOException}, which stops this replica and changes no other's books.
+     */
+    default byte[] recall(long address) {
+        return read(address);
+    }
 }

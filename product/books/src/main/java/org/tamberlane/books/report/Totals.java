@@ -8,6 +8,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * The sum of some wins, in nano-dollars. What they cost is charged or written off, and no budget bounds the write-offs.
+ * An amount is negative if corrections of earlier days' wins outweigh it.
  *
  * @param aboveBidNanoUsd written off because the price was above the bid
  * @param afterLossNanoUsd written off because the win followed a final loss, and free money did not cover it
@@ -104,6 +105,6 @@ public record Totals(
     }
 
     public static Totals read(WireReader in) {
-        return new Totals(in.amount(), in.wideAmount(), in.wideAmount(), in.wideAmount(), in.amount(), in.amount());
+        return new Totals(in.number(), in.wideAmount(), in.wideAmount(), in.wideAmount(), in.amount(), in.amount());
     }
 }

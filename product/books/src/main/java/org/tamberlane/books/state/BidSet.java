@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.tamberlane.books.BidKey;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.wire.NoticeFields;
@@ -26,6 +27,13 @@ final class BidSet {
     private final @Nullable Minute[] recent = new Minute[8];
 
     private long firstPlainMinute;
+
+    /** A bidder thread's bids whose numbers have the same upper half. */
+    record Bitmap(long lease, int thread, int block, RoaringBitmap numbers) {
+        BidKey bid(int lowerHalf) {
+            return new BidKey(lease, thread, ((long) block << Integer.SIZE) | Integer.toUnsignedLong(lowerHalf));
+        }
+    }
 
     /** A bidder thread, the upper half of some of its bid numbers, and their lower halves. */
     private static final class Part extends BidNumbers {
@@ -137,6 +145,21 @@ final class BidSet {
             byMinute.remove(byMinute.firstLongKey());
             Arrays.fill(recent, null);
         }
+    }
+
+    /** {@link Long#MAX_VALUE} if it has none. */
+    long firstMinute() {
+        return byMinute.isEmpty() ? Long.MAX_VALUE : byMinute.firstLongKey();
+    }
+
+    List<Bitmap> removeMinute(long number) {
+        Minute minute = byMinute.remove(number);
+        Arrays.fill(recent, null);
+        return minute == null
+                ? List.of()
+                : minute.parts.stream()
+                        .map(part -> new Bitmap(part.lease, part.thread, part.block, part.toBitmap()))
+                        .toList();
     }
 
     /** Saves memory on the bids with older stamps, which will seldom be looked for again. */

@@ -326,6 +326,20 @@ public final class CampaignBook extends Page {
         sums.move(row, day.row(), chargedNanoUsd, heldNanoUsd);
     }
 
+    /** Takes back some of what final days were charged. Returns false if they were not charged that much. */
+    boolean refundFinal(long nanoUsd) {
+        long ofOpenDays = days.all().stream()
+                .filter(day -> !day.isFinal(timeline.oldestStampMillis()))
+                .mapToLong(Day::chargedNanoUsd)
+                .sum();
+        if (nanoUsd > 0 && nanoUsd > lifetimeChargedNanoUsd() - ofOpenDays) {
+            return false;
+        }
+        beforeChange();
+        sums.rows.add(row, Sums.LIFETIME_CHARGED, -nanoUsd);
+        return true;
+    }
+
     /** Moves the days that are final to the history. */
     void pack(History history) {
         while (lifetimeChargedNanoUsd() > 3 * CARRY_NANO_USD && timeline.format() >= Format.RECORDS) {

@@ -72,10 +72,12 @@ final class Charges {
      * paid from the free money of the bid's day if that covers it all, or else written off.
      *
      * @param keptBefore whether what the bid reserved beyond its charge has been kept for it
+     * @param surelyOnce whether the win is on record only once, so that a new price may be charged after a write-off
      */
     Corrected correct(
             RecordedWin before,
             boolean keptBefore,
+            boolean surelyOnce,
             NoticeFields notice,
             boolean afterLoss,
             CampaignBook book,
@@ -103,7 +105,7 @@ final class Charges {
         }
         if (price > paid
                 && ofItsDay
-                && before.uncoveredNanoUsd() == 0
+                && (before.uncoveredNanoUsd() == 0 || (reprices && surelyOnce))
                 && price - paid <= book.uncommittedNanoUsd(day)) {
             book.move(day, price - paid, 0);
             paid = price;
@@ -121,6 +123,26 @@ final class Charges {
             book.move(day, after.chargedNanoUsd() - paid, 0);
         }
         return new Corrected(after, keeps);
+    }
+
+    /**
+     * Takes a further notice of a win that no open day may pay for, as its own is final or it may be a repeat. What a
+     * price adds is written off, and what it takes off a charge goes back to the total budget.
+     *
+     * @param day the one that shows the difference
+     */
+    RecordedWin correctUnpaid(RecordedWin before, NoticeFields notice, CampaignBook book, Day day) {
+        if (!before.isRepricedBy(notice)) {
+            return before;
+        }
+        long charged = Math.min(before.chargedNanoUsd(), RecordedWin.priceNanoUsd(notice));
+        RecordedWin same = RecordedWin.of(notice, before.day(), charged, before.timing());
+        if (same.totals().equals(before.totals())) {
+            return same;
+        }
+        return book.refundFinal(before.chargedNanoUsd() - charged)
+                ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
+                : before;
     }
 
     /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */

@@ -28,6 +28,10 @@ public final class Day {
     private int row = Arena.NONE;
 
     final ExchangeTotals totals = new ExchangeTotals();
+
+    /** What corrections took back from wins that this day does not pay for. Reports subtract it, and its budget does not. */
+    final ExchangeTotals credits = new ExchangeTotals();
+
     long endMillis;
     private long budgetNanoUsd;
     long replannedMillis;
@@ -142,7 +146,11 @@ public final class Day {
 
     /** A copy. */
     public SortedMap<String, Totals> totalsByExchange() {
-        return totals.toMap();
+        SortedMap<String, Totals> all = totals.toMap();
+        credits.toMap()
+                .forEach((exchange, credit) ->
+                        all.put(exchange, totals.get(exchange).minus(credit)));
+        return all;
     }
 
     /** Whether nothing is held, and any further notice would be past the horizon. */
@@ -214,6 +222,9 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
+        if (credits.size() > 0) {
+            Totals.writeByExchange(out, credits.toMap());
+        }
     }
 
     static Day read(WireReader in, Sums sums) {
@@ -234,6 +245,9 @@ public final class Day {
             day.sharedUntilStampMillis = in.amount();
         }
         day.planMark = in.more() ? in.optional(PlanMark::read) : null;
+        if (in.more()) {
+            Totals.readByExchange(in).forEach(day.credits::add);
+        }
         return day;
     }
 }

@@ -1,11 +1,16 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.message.AccountId;
@@ -28,27 +33,75 @@ final class KeptMoney {
         }
     }
 
+    /** What many owners have in common. */
+    private record Group(long brokerLease, int generation, int day) {
+        static final Comparator<Group> ORDER = Comparator.comparingLong(Group::brokerLease)
+                .thenComparingInt(Group::generation)
+                .thenComparingInt(Group::day);
+
+        Group(Owner owner) {
+            this(owner.account.brokerLease(), owner.account.generation(), owner.day);
+        }
+    }
+
+    /** It may have an amount for every account, so an amount has no object of its own. */
     private static final class Period extends Page {
         final long number;
-        final Object2LongLinkedOpenHashMap<Owner> nanoUsdByOwner = new Object2LongLinkedOpenHashMap<>();
+        private final Map<Group, Int2LongOpenHashMap> nanoUsdByCampaign = new HashMap<>();
 
         Period(long number) {
             this.number = number;
         }
 
+        boolean isEmpty() {
+            return nanoUsdByCampaign.isEmpty();
+        }
+
+        long get(Owner owner) {
+            Int2LongOpenHashMap amounts = nanoUsdByCampaign.get(new Group(owner));
+            return amounts == null ? 0 : amounts.get(owner.account.campaign());
+        }
+
         void add(Owner owner, long nanoUsd) {
+            if (nanoUsd == 0) {
+                return;
+            }
             beforeChange();
-            if (nanoUsdByOwner.addTo(owner, nanoUsd) == -nanoUsd) {
-                nanoUsdByOwner.removeLong(owner);
+            var group = new Group(owner);
+            Int2LongOpenHashMap amounts = nanoUsdByCampaign.computeIfAbsent(group, _ -> new Int2LongOpenHashMap(2));
+            if (amounts.addTo(owner.account.campaign(), nanoUsd) == -nanoUsd) {
+                amounts.remove(owner.account.campaign());
+                if (amounts.isEmpty()) {
+                    nanoUsdByCampaign.remove(group);
+                }
+            }
+        }
+
+        /** In an order that depends only on the content. The action may change its own owner's amount. */
+        void forEach(ObjLongConsumer<Owner> action) {
+            for (Group group :
+                    nanoUsdByCampaign.keySet().stream().sorted(Group.ORDER).toList()) {
+                Int2LongOpenHashMap amounts = Objects.requireNonNull(nanoUsdByCampaign.get(group));
+                int[] campaigns = amounts.keySet().toIntArray();
+                Arrays.sort(campaigns);
+                for (int campaign : campaigns) {
+                    action.accept(
+                            new Owner(new AccountId(group.brokerLease, campaign, group.generation), group.day),
+                            amounts.get(campaign));
+                }
             }
         }
 
         @Override
         protected void write(WireWriter out) {
-            out.number(number).list(nanoUsdByOwner.object2LongEntrySet(), (item, each) -> {
-                AccountId account = each.getKey().account;
-                item.number(account.brokerLease()).number(account.campaign()).number(account.generation());
-                item.number(each.getKey().day).number(each.getLongValue());
+            out.number(number)
+                    .number(nanoUsdByCampaign.values().stream()
+                            .mapToLong(Map::size)
+                            .sum());
+            forEach((owner, nanoUsd) -> {
+                AccountId account = owner.account;
+                out.number(account.brokerLease()).number(account.campaign()).number(account.generation());
+                out.number(owner.day).number(nanoUsd);
             });
         }
     }
@@ -79,7 +132,7 @@ final class KeptMoney {
     long charge(NoticeFields notice, long mostNanoUsd) {
         var owner = new Owner(notice);
         Period period = periodOf(notice);
-        long nanoUsd = Math.clamp(mostNanoUsd, 0, period.nanoUsdByOwner.getLong(owner));
+        long nanoUsd = Math.clamp(mostNanoUsd, 0, period.get(owner));
         move(owner, nanoUsd, -nanoUsd);
         period.add(owner, -nanoUsd);
         return nanoUsd;
@@ -89,13 +142,13 @@ final class KeptMoney {
         for (Period period : List.copyOf(periods.tailMap(CLOSED, false).values())) {
             if (!timeline.isOpen(period.number)) {
                 periods.remove(period.number);
-                period.nanoUsdByOwner.forEach(open(CLOSED)::add);
+                period.forEach(open(CLOSED)::add);
             }
         }
         Period closed = periods.get(CLOSED);
         if (closed != null) {
-            List.copyOf(closed.nanoUsdByOwner.keySet()).forEach(owner -> lapse(closed, owner));
-            periods.remove(CLOSED, closed.nanoUsdByOwner.isEmpty() ? closed : null);
+            closed.forEach((owner, _) -> lapse(closed, owner));
+            periods.remove(CLOSED, closed.isEmpty() ? closed : null);
         }
     }
 
@@ -116,7 +169,7 @@ final class KeptMoney {
     }
 
     private void lapse(Period closed, Owner owner) {
-        long lapsing = closed.nanoUsdByOwner.getLong(owner) - claimants.claimedNanoUsd(owner.account);
+        long lapsing = closed.get(owner) - claimants.claimedNanoUsd(owner.account);
         if (lapsing > 0) {
             move(owner, 0, -lapsing);
             closed.add(owner, -lapsing);

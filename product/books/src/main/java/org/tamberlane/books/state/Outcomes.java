@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.tamberlane.books.WinRow;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
@@ -37,6 +39,8 @@ final class Outcomes {
 
     final CorrectableWins correctable = new CorrectableWins();
     final RecentWins recent = new RecentWins();
+    final KnownWins known;
+    final PastHorizons horizons = new PastHorizons();
     private final NavigableMap<Long, SortedMap<String, Long>> refusalsByUtcDay = new TreeMap<>();
     private final Timeline timeline;
     private final CampaignTable campaigns;
@@ -45,8 +49,9 @@ final class Outcomes {
     private long wins;
     private Totals writtenOff = Totals.NONE;
 
-    Outcomes(Timeline timeline, CampaignTable campaigns, Charges charges, Claimants claimants) {
+    Outcomes(Timeline timeline, History history, CampaignTable campaigns, Charges charges, Claimants claimants) {
         this.timeline = timeline;
+        this.known = new KnownWins(timeline, history, won, correctable, recent);
         this.campaigns = campaigns;
         this.charges = charges;
         this.claimants = claimants;
@@ -64,18 +69,24 @@ final class Outcomes {
     boolean needsFinding(NoticeFields notice) {
         return notice.stampMillis() < timeline.oldestStampMillis()
                 && isOwedRecord(notice)
-                && recent.get(notice) == null;
+                && (winsLast()
+                        ? !known.isCompleteFor(notice) && known.get(notice) == null
+                        : recent.get(notice) == null);
     }
 
     boolean isMereRepeat(NoticeFields notice) {
         return notice.kind() != Notice.Kind.FINAL_LOSS
                 && notice.stampMillis() >= timeline.oldestStampMillis()
-                && won.contains(notice)
-                && correctable.get(notice) == null
-                && recent.get(notice) == null;
+                && (winsLast()
+                        ? isSettled(notice)
+                        : won.contains(notice) && correctable.get(notice) == null && recent.get(notice) == null);
     }
 
     boolean isSettled(NoticeFields notice) {
+        if (winsLast()) {
+            WinState state = known.get(notice);
+            return state != null && state.isSettled();
+        }
         RecordedWin win = recent.get(notice);
         boolean keeps = timeline.format() >= Format.KEPT_FOR_CORRECTIONS;
         if (win != null) {
@@ -107,6 +118,52 @@ final class Outcomes {
             recordWin(notice, book, day, true, winLog);
             return Receipt.SAVED;
         }
+        if (winsLast()) {
+            recordFurther(notice, finding, book, day, winLog);
+        } else {
+            recordFurtherUnarchived(notice, finding, book, day, winLog);
+        }
+        return Receipt.SAVED;
+    }
+
+    /** Takes a notice that is a repeat, or past the horizon. */
+    private void recordFurther(
+            NoticeFields notice, @Nullable Finding finding, CampaignBook book, @Nullable Day ofBid, WinSink winLog) {
+        WinState state = known.get(notice);
+        if (state == null && finding != null && finding.recorded() != null) {
+            state = known.fromOlderFormat(finding.recorded(), notice);
+        }
+        if (state == null) {
+            recordWin(notice, book, ofBid, finding == null || finding.certain(), winLog);
+            return;
+        }
+        RecordedWin before = state.win();
+        if (before == null) {
+            return;
+        }
+        book.beforeChange();
+        Day open = openDay(book, before.day());
+        Day day = Objects.requireNonNullElse(open, book.today());
+        boolean unpaid = open == null || before.day() != notice.day() || state.doubtful();
+        RecordedWin after = before;
+        boolean keeps = false;
+        if (unpaid) {
+            after = charges.correctUnpaid(before, notice, book, day);
+        } else if (shows(day, before, notice)) {
+            Charges.Corrected corrected = charges.correct(
+                    before, state.keeps(), known.isCompleteFor(notice), notice, lost.contains(notice), book, day);
+            after = corrected.win();
+            keeps = corrected.keeps();
+        }
+        if (!after.equals(before)) {
+            known.replace(notice, WinState.of(after, keeps, state.doubtful()));
+            logCorrection(notice, before, after, unpaid, book, day, winLog);
+        }
+    }
+
+    /** As {@link #recordFurther}, before {@link Format#LASTING_WINS}. */
+    private void recordFurtherUnarchived(
+            NoticeFields notice, @Nullable Finding finding, CampaignBook book, @Nullable Day day, WinSink winLog) {
         RecordedWin before = recent.get(notice);
         if (before == null && finding != null) {
             before = finding.recorded();
@@ -118,20 +175,25 @@ final class Outcomes {
         } else if (before == null
                 && notice.kind().corrects(Notice.Kind.UNPRICED_WIN)
                 && correctable.unpriced.remove(notice)) {
-            before = CorrectableWins.withoutPrice(notice);
+            before = WinState.withoutPrice(notice);
         }
         if (before != null && before.isCorrectable()) {
-            correct(before, notice, book, winLog);
+            correctUnarchived(before, notice, book, winLog);
         }
-        return Receipt.SAVED;
     }
 
-    /** Forgets the losses that no win in time can follow, and the wins that are past the horizon. */
+    /** Forgets the losses that no win in time can follow, and moves out the wins that are past the horizon. */
     void forgetOld() {
         lost.dropBefore(claimants.oldestStampMillis());
-        correctable.forgetBefore(timeline.oldestStampMillis(), claimants.oldestStampMillis());
         recent.forgetBefore(timeline.oldestStampMillis());
-        won.dropBefore(timeline.oldestStampMillis());
+        if (winsLast()) {
+            horizons.note(timeline.settings(), timeline.bidStampMillis());
+            known.age();
+            correctable.forgetBefore(known.unarchivedFromMillis(), claimants.oldestStampMillis());
+        } else {
+            correctable.forgetBefore(timeline.oldestStampMillis(), claimants.oldestStampMillis());
+            won.dropBefore(timeline.oldestStampMillis());
+        }
         won.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
         correctable.unpriced.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
         correctable.keeping.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
@@ -164,12 +226,17 @@ final class Outcomes {
         }
     }
 
+    private boolean winsLast() {
+        return timeline.format() >= Format.LASTING_WINS;
+    }
+
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since. */
     private boolean isOwedRecord(NoticeFields notice) {
         long ageMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS - notice.stampMillis();
-        return notice.isForwarded()
-                && notice.kind() != Notice.Kind.FINAL_LOSS
-                && ageMillis <= timeline.settings().horizonMillis();
+        long horizonMillis = winsLast()
+                ? horizons.longestSince(notice.stampMillis(), timeline.settings())
+                : timeline.settings().horizonMillis();
+        return notice.isForwarded() && notice.kind() != Notice.Kind.FINAL_LOSS && ageMillis <= horizonMillis;
     }
 
     /** The bid's day, if that is open. Books that were restored since the bid may never have had it. */
@@ -201,13 +268,19 @@ final class Outcomes {
     private void recordWin(
             NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, WinSink winLog) {
         Day day = ofBid == null ? book.today() : ofBid;
-        timeline.sources.won(notice.source());
+        if (surelyNew || !winsLast()) {
+            timeline.sources.won(notice.source());
+        }
         book.beforeChange();
         RecordedWin win = ofBid != null && surelyNew
                 ? charges.charge(notice, charges.isInTime(notice) && lost.contains(notice), book, day)
                 : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
-        if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
+        if (winsLast()) {
+            if (pastHorizon || win.isCorrectable()) {
+                known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));
+            }
+        } else if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
             if (pastHorizon || win.isCorrectable()) {
                 remember(notice, win, win.timing() == Timing.IN_WINDOW);
             }
@@ -219,23 +292,21 @@ final class Outcomes {
                 recent.put(notice, win, pastHorizon);
             }
         }
-        count(notice, win, null, book, day);
+        count(notice, win, book, day);
         winLog.add(book.id, notice, win, timeline.ledgerMillis());
     }
 
-    private void correct(RecordedWin before, NoticeFields notice, CampaignBook book, WinSink winLog) {
+    private void correctUnarchived(RecordedWin before, NoticeFields notice, CampaignBook book, WinSink winLog) {
         Day day = openDay(book, before.day());
-        // A repeat that names another campaign, exchange or amount than the first must not take back what isn't there.
-        if (day == null || !day.totals.get(countedUnder(notice, day)).includes(before.totals())) {
+        if (day == null || !shows(day, before, notice)) {
             return;
         }
         book.beforeChange();
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         RecordedWin after;
         if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
-            // An unpriced win has all its money in its charge.
-            boolean keeps = correctable.keeping.contains(notice) || before.equals(CorrectableWins.withoutPrice(notice));
-            Charges.Corrected corrected = charges.correct(before, keeps, notice, lost.contains(notice), book, day);
+            Charges.Corrected corrected = charges.correct(
+                    before, correctable.keeps(before, notice), false, notice, lost.contains(notice), book, day);
             after = corrected.win();
             if (!after.equals(before)) {
                 remember(notice, after, corrected.keeps());
@@ -251,11 +322,35 @@ final class Outcomes {
                 recent.remove(notice);
             }
         }
-        if (!after.totals().equals(before.totals())) {
-            var asRecorded = new Notice(after.basis(), notice.notice().bid(), after.costNanoUsd(), notice.timeMillis());
-            count(notice, after, before, book, day);
-            winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
+        logCorrection(notice, before, after, false, book, day, winLog);
+    }
+
+    /** A repeat that names another campaign, exchange or amount than the first must not take back what isn't there. */
+    private boolean shows(Day day, RecordedWin win, NoticeFields notice) {
+        return day.totals.get(countedUnder(notice, day)).includes(win.totals());
+    }
+
+    /** @param unpaid whether the day's budget does not pay for the win, and so gains nothing if that costs less */
+    private void logCorrection(
+            NoticeFields notice,
+            RecordedWin before,
+            RecordedWin after,
+            boolean unpaid,
+            CampaignBook book,
+            Day day,
+            WinSink winLog) {
+        if (after.totals().equals(before.totals())) {
+            return;
         }
+        Totals change = after.totals().minus(before.totals());
+        Totals more = unpaid ? change.newWriteOffs() : change;
+        String exchange = countedUnder(notice, day);
+        if (!more.equals(change)) {
+            day.credits.add(exchange, more.minus(change));
+        }
+        count(exchange, more, book, day);
+        var asRecorded = new Notice(after.basis(), notice.notice().bid(), after.costNanoUsd(), notice.timeMillis());
+        winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
     }
 
     private void remember(NoticeFields notice, RecordedWin win, boolean keeps) {
@@ -267,15 +362,20 @@ final class Outcomes {
         correctable.put(notice, win, keeps);
     }
 
-    /** Counts a row of the win log. One that is charged in time and in full changes only three numbers. */
-    private void count(NoticeFields notice, RecordedWin win, @Nullable RecordedWin before, CampaignBook book, Day day) {
-        wins++;
+    /** A win that is charged in time and in full changes only three numbers. */
+    private void count(NoticeFields notice, RecordedWin win, CampaignBook book, Day day) {
         String exchange = countedUnder(notice, day);
-        if (before == null && win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
+        if (win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
+            wins++;
             day.totals.addPlainWin(exchange, win.chargedNanoUsd());
-            return;
+        } else {
+            count(exchange, win.totals(), book, day);
         }
-        Totals more = before == null ? win.totals() : win.totals().minus(before.totals());
+    }
+
+    /** Counts a row of the win log. */
+    private void count(String exchange, Totals more, CampaignBook book, Day day) {
+        wins++;
         day.totals.add(exchange, more);
         if (more.afterLossNanoUsd().signum() != 0 || more.afterWindowNanoUsd().signum() != 0) {
             day.sumLateWriteOffs();

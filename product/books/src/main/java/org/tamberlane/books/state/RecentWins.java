@@ -17,6 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * The latest wins that were recorded past the horizon, which a search of the win log that began earlier has missed. A
  * search that is older than all of them is made again. Before format 5, it also had the latest that could be corrected.
+ * From format 6 on, {@link KnownWins} takes them instead.
  */
 final class RecentWins extends Page {
     private static final int MOST_WINS = 100_000;
@@ -39,14 +40,17 @@ final class RecentWins extends Page {
     }
 
     void put(NoticeFields notice, RecordedWin win, boolean pastHorizon) {
+        beforeChange();
         remove(notice);
         add(BidKey.of(notice), new Entry(win, pastHorizon ? ++overdueChanges : 0, notice.stampMillis()));
     }
 
     void remove(NoticeFields notice) {
-        beforeChange();
-        oldestFirst.remove(BidKey.of(notice));
-        lackingMultiplier.remove(BidKey.of(notice));
+        if (get(notice) != null) {
+            beforeChange();
+            oldestFirst.remove(BidKey.of(notice));
+            lackingMultiplier.remove(BidKey.of(notice));
+        }
     }
 
     /** Past the horizon, the win log tells how a win without a multiplier stands. */
@@ -74,6 +78,12 @@ final class RecentWins extends Page {
 
     long overdueChanges() {
         return overdueChanges;
+    }
+
+    /** Has all searches so far made again, since the books have forgotten wins that those may have missed. */
+    void outdateFindings() {
+        beforeChange();
+        forgottenThrough = ++overdueChanges;
     }
 
     /** Whether all that its search can have missed is still here. */

@@ -77,6 +77,7 @@ public final class ShardState {
         kept = new KeptMoney(timeline, claimants, campaigns);
         outcomes = new Outcomes(
                 timeline,
+                history,
                 campaigns,
                 new Charges(timeline, campaigns.accounts, leases, periods, claimants, kept),
                 claimants);
@@ -178,6 +179,9 @@ public final class ShardState {
             }
             if (timeline.format() < Format.KEPT_FOR_CORRECTIONS && format >= Format.KEPT_FOR_CORRECTIONS) {
                 outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
+            }
+            if (timeline.format() < Format.LASTING_WINS && format >= Format.LASTING_WINS) {
+                outcomes.known.begin();
             }
             timeline.setFormat(format);
             campaigns.all().forEach(CampaignBook::copyToSums);

@@ -45,6 +45,10 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.ORDERED_EDITS) {
             state.switches.writeTurns(header);
         }
+        if (state.timeline.format() >= Format.LASTING_WINS) {
+            state.outcomes.horizons.write(header);
+            state.outcomes.known.write(header, pages);
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -99,6 +103,10 @@ public final class SnapshotLayout {
         }
         if (state.timeline.format() >= Format.ORDERED_EDITS) {
             state.switches.readTurns(header);
+        }
+        if (state.timeline.format() >= Format.LASTING_WINS) {
+            state.outcomes.horizons.read(header);
+            state.outcomes.known.read(header, snapshot);
         }
         return state;
     }

@@ -43,13 +43,17 @@ public final class WireReader {
         return upTo(Long.MAX_VALUE);
     }
 
-    /** An amount of any size. */
+    /** An amount of any size and sign. */
     public BigInteger wideAmount() {
         long value = number();
         if (value < -1) {
             throw new MalformedException(value + " is out of range");
         }
-        return value >= 0 ? BigInteger.valueOf(value) : new BigInteger(1, bytes());
+        if (value >= 0) {
+            return BigInteger.valueOf(value);
+        }
+        byte[] bytes = bytes();
+        return bytes.length == 0 ? BigInteger.ZERO : new BigInteger(bytes);
     }
 
     /** An {@code int} that can't be negative. */

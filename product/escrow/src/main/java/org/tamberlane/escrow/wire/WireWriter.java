@@ -53,9 +53,9 @@ public final class WireWriter {
         return this;
     }
 
-    /** An amount of any size. One that fits a {@code long} has the bytes of that {@link #number}. */
+    /** An amount of any size and sign. One from zero to the largest {@code long} has the bytes of that {@link #number}. */
     public WireWriter wideAmount(BigInteger value) {
-        return value.bitLength() < Long.SIZE
+        return value.signum() >= 0 && value.bitLength() < Long.SIZE
                 ? number(value.longValue())
                 : number(-1).bytes(value.toByteArray());
     }

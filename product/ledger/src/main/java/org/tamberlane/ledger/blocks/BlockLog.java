@@ -126,6 +126,21 @@ public final class BlockLog implements Closeable {
         return blocks;
     }
 
+    /** Fetches the block at an offset that could not be read here, and waits for as long as no replica supplies it. */
+    public Block awaitRepair(long offset) throws IOException, InterruptedException {
+        LOG.error("{} is damaged at offset {}, so this replica waits for another's copy", segments.folder(), offset);
+        while (!closed && offset >= segments.firstOffset()) {
+            List<Block> blocks = copies.fetch(offset).orElse(List.of());
+            if (!blocks.isEmpty() && blocks.getFirst().offset() == offset) {
+                segments.write(blocks);
+                segments.sync();
+                return blocks.getFirst();
+            }
+            Thread.sleep(RETRY);
+        }
+        throw new IOException(segments.folder() + " has no block at offset " + offset);
+    }
+
     private void fill() {
         try {
             long missingFrom = -1;

@@ -75,6 +75,26 @@ public final class HistoryFiles implements HistoryLog, Closeable {
         }
     }
 
+    @Override
+    public byte[] recall(long address) {
+        try {
+            if (address >= blocks.endOffset()) {
+                flush();
+            }
+            Block block = mapped.read(address);
+            if (block == null) {
+                block = blocks.awaitRepair(address);
+                mapped.forget(address);
+            }
+            return Arrays.copyOfRange(block.bytes(), block.rowsStart(), block.rowsEnd());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UncheckedIOException(new IOException("this node is stopping", e));
+        } catch (IOException | RuntimeException e) {
+            throw new UncheckedIOException(new IOException("the history can't be read at " + address, e));
+        }
+    }
+
     /** Makes the history durable up to its present end, and deletes the files that end before an address. */
     public void syncAndExpire(long firstStored) throws IOException {
         blocks.segments().sync();

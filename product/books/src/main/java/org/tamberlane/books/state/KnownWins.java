@@ -1,0 +1,118 @@
+package org.tamberlane.books.state;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.BidKey;
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.history.History;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * Which bids have won, and how each stands, from {@link Format#LASTING_WINS} on. A win is a bit, which moves to the
+ * archive at the horizon. One that a further notice could change, or that came past the horizon, has a note there.
+ */
+final class KnownWins {
+    private final Timeline timeline;
+    private final BidSet won;
+
+    // What the formats before left.
+    private final CorrectableWins correctable;
+    private final RecentWins recent;
+
+    private final WinArchive archive;
+    private final WireWriter note = new WireWriter();
+
+    /** Of older bids some wins are only in the win log, since they came before the upgrade or have left the history. */
+    private long completeFromMillis;
+
+    KnownWins(Timeline timeline, History history, BidSet won, CorrectableWins correctable, RecentWins recent) {
+        this.timeline = timeline;
+        this.won = won;
+        this.correctable = correctable;
+        this.recent = recent;
+        this.archive = new WinArchive(timeline, history);
+    }
+
+    /** For the upgrade. */
+    void begin() {
+        completeFromMillis = timeline.oldestStampMillis();
+    }
+
+    /** Whether the bid has surely not won if {@link #get} does not know it. */
+    boolean isCompleteFor(NoticeFields bid) {
+        return bid.stampMillis() >= completeFromMillis;
+    }
+
+    @Nullable
+    WinState get(NoticeFields bid) {
+        boolean hasBit = won.contains(bid);
+        if (!hasBit && bid.stampMillis() >= timeline.oldestStampMillis()) {
+            return null;
+        }
+        WireReader last = archive.noteOn(bid);
+        if (last != null) {
+            return WinState.read(last, bid);
+        }
+        RecordedWin older = recent.get(bid);
+        if (older == null && hasBit) {
+            older = correctable.get(bid);
+        }
+        if (older != null) {
+            return fromOlderFormat(older, bid);
+        }
+        return hasBit || archive.hasWon(bid) ? WinState.SETTLED : null;
+    }
+
+    /** For a win that has no note, such as one found in the win log. */
+    WinState fromOlderFormat(RecordedWin win, NoticeFields bid) {
+        return WinState.of(win, correctable.keeps(win, bid), false);
+    }
+
+    void put(NoticeFields bid, WinState state) {
+        archive.note(
+                bid.stampMillis() / BidSet.MINUTE_MILLIS,
+                BidKey.of(bid),
+                state.write(note.clear(), bid).toBytes());
+    }
+
+    /** As {@link #put}, for a win that was on record. */
+    void replace(NoticeFields bid, WinState state) {
+        correctable.remove(bid);
+        recent.remove(bid);
+        put(bid, state);
+    }
+
+    /** Archives the oldest minute if it has passed the horizon. Only one, so that no entry takes long. */
+    void age() {
+        long minute = won.firstMinute();
+        if (minute < timeline.oldestStampMillis() / BidSet.MINUTE_MILLIS) {
+            correctable.removeMinute(minute, (bid, bytes) -> archive.note(minute, bid, bytes));
+            archive.close(minute, won.removeMinute(minute));
+        }
+        long expiredMillis = archive.expire() * BidSet.MINUTE_MILLIS;
+        if (expiredMillis > 0) {
+            completeFromMillis = Math.max(completeFromMillis, Math.min(expiredMillis, timeline.oldestStampMillis()));
+            recent.outdateFindings();
+        }
+    }
+
+    /** No win of this stamp or a later one has been archived. */
+    long unarchivedFromMillis() {
+        return Math.min(won.firstMinute(), timeline.oldestStampMillis() / BidSet.MINUTE_MILLIS) * BidSet.MINUTE_MILLIS;
+    }
+
+    void write(WireWriter header, List<Page> pages) {
+        archive.write(header.number(completeFromMillis), pages);
+    }
+
+    void read(WireReader header, SnapshotReader snapshot) throws IOException {
+        completeFromMillis = header.amount();
+        archive.read(header, snapshot);
+    }
+}

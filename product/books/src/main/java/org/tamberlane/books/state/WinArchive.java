@@ -1,0 +1,223 @@
+package org.tamberlane.books.state;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.ContainerPointer;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
+import org.tamberlane.books.BidKey;
+import org.tamberlane.books.history.History;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.books.state.WinIndex.Key;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * Notes on single wins, and the bitmaps of wins that have passed the horizon, for as long as the history lasts. The
+ * newest notes are in memory, up to a fixed size. All else is in the history, where every replica reads the same.
+ */
+final class WinArchive {
+    /** For all shards together: once for notes, and once more for the index's tables. */
+    private static final long MOST_BYTES = 32 << 20;
+
+    private static final long LEAST_BYTES_PER_SHARD = 1 << 20;
+
+    /** About what a section takes in memory beside its notes. */
+    private static final int SECTION_BYTES = 200;
+
+    /** As in a container of a Roaring bitmap. */
+    private static final int BITMAP_BITS = 16;
+
+    private static final class Section extends Page {
+        final long minute;
+        final Key key;
+        final BidNotes notes;
+
+        Section(long minute, Key key, BidNotes notes) {
+            this.minute = minute;
+            this.key = key;
+            this.notes = notes;
+        }
+
+        @Override
+        protected void write(WireWriter out) {
+            out.number(minute).number(key.lease()).number(key.thread()).number(key.section());
+            out.bytes(notes.toBytes());
+        }
+    }
+
+    private static final class Minute {
+        final SortedMap<Key, Section> sections = new TreeMap<>();
+        long bytes;
+    }
+
+    /** A record of a section's notes, and the address of the one with those before. */
+    private record Run(long earlier, byte[] notes) {}
+
+    private final NavigableMap<Long, Minute> unstored = new TreeMap<>();
+    private final Timeline timeline;
+    private final History history;
+    private final WinIndex index;
+    private long unstoredBytes;
+
+    WinArchive(Timeline timeline, History history) {
+        this.timeline = timeline;
+        this.history = history;
+        this.index = new WinIndex(history, this::mostBytes);
+    }
+
+    /** The bid's last note. */
+    @Nullable
+    WireReader noteOn(NoticeFields bid) {
+        long minute = bid.stampMillis() / BidSet.MINUTE_MILLIS;
+        Key key = notesKey(bid.lease(), bid.thread(), bid.number());
+        Minute inMemory = unstored.get(minute);
+        Section section = inMemory == null ? null : inMemory.sections.get(key);
+        WireReader note = section == null ? null : section.notes.find(bid.number());
+        for (long address = note == null ? index.addressOf(minute, key) : WinIndex.NONE;
+                note == null && address != WinIndex.NONE; ) {
+            Run run = runAt(address);
+            note = new BidNotes(run.notes).find(bid.number());
+            address = run.earlier;
+        }
+        return note;
+    }
+
+    /** Whether the bid was among those given to {@link #close}. */
+    boolean hasWon(NoticeFields bid) {
+        long address = index.addressOf(
+                bid.stampMillis() / BidSet.MINUTE_MILLIS, bitmapKey(bid.lease(), bid.thread(), bid.number()));
+        return address != WinIndex.NONE
+                && new ImmutableRoaringBitmap(ByteBuffer.wrap(history.recall(address))).contains((int) bid.number());
+    }
+
+    void note(long minute, BidKey bid, byte[] note) {
+        Key key = notesKey(bid.lease(), bid.thread(), bid.number());
+        Minute inMemory = unstored.computeIfAbsent(minute, _ -> new Minute());
+        Section section = inMemory.sections.get(key);
+        if (section == null) {
+            section = add(new Section(minute, key, new BidNotes()));
+        }
+        section.beforeChange();
+        int before = section.notes.size();
+        section.notes.add(bid.number(), note);
+        count(inMemory, section.notes.size() - before);
+        if (unstoredBytes > mostBytes()) {
+            // The fullest frees the most for the directory that is written with it.
+            long fullest = Collections.max(
+                            unstored.entrySet(),
+                            Map.Entry.comparingByValue(Comparator.comparingLong(each -> each.bytes)))
+                    .getKey();
+            store(fullest, List.of());
+        }
+    }
+
+    /** Takes, once, all that won of a minute before it passed the horizon. */
+    void close(long minute, List<BidSet.Bitmap> won) {
+        store(minute, won);
+    }
+
+    /** See {@link WinIndex#expire}. */
+    long expire() {
+        return index.expire();
+    }
+
+    void write(WireWriter header, List<Page> pages) {
+        int before = pages.size();
+        unstored.values().forEach(minute -> pages.addAll(minute.sections.values()));
+        index.write(header);
+        header.number(pages.size() - before);
+    }
+
+    void read(WireReader header, SnapshotReader snapshot) throws IOException {
+        index.read(header);
+        for (int left = header.index(); left > 0; left--) {
+            WireReader in = snapshot.next();
+            add(new Section(
+                    in.amount(), new Key(in.number(), (int) in.number(), in.amount()), new BidNotes(in.bytes())));
+        }
+    }
+
+    private void store(long minute, List<BidSet.Bitmap> won) {
+        long firstAddress = history.end();
+        SortedMap<Key, Long> addresses = new TreeMap<>();
+        Minute inMemory = unstored.remove(minute);
+        if (inMemory != null) {
+            unstoredBytes -= inMemory.bytes;
+            inMemory.sections.forEach((key, section) -> addresses.put(key, store(section)));
+        }
+        for (BidSet.Bitmap bitmap : won) {
+            for (ContainerPointer each = bitmap.numbers().getContainerPointer();
+                    each.getContainer() != null;
+                    each.advance()) {
+                var part = new RoaringBitmap();
+                part.append(each.key(), each.getContainer());
+                ByteBuffer bytes = ByteBuffer.allocate(part.serializedSizeInBytes());
+                part.serialize(bytes);
+                BidKey first = bitmap.bid(each.key() << BITMAP_BITS);
+                addresses.put(bitmapKey(first.lease(), first.thread(), first.number()), history.append(bytes.array()));
+            }
+        }
+        index.put(minute, addresses, firstAddress);
+    }
+
+    /** Takes in the earlier runs that are not much longer, so that a section has few. */
+    private long store(Section section) {
+        var run = new Run(index.addressOf(section.minute, section.key), section.notes.toBytes());
+        while (run.earlier != WinIndex.NONE) {
+            Run earlier = runAt(run.earlier);
+            if (earlier.notes.length > 2 * run.notes.length) {
+                break;
+            }
+            run = new Run(
+                    earlier.earlier,
+                    ByteBuffer.allocate(earlier.notes.length + run.notes.length)
+                            .put(earlier.notes)
+                            .put(run.notes)
+                            .array());
+        }
+        return history.append(
+                new WireWriter().difference(run.earlier).bytes(run.notes).toBytes());
+    }
+
+    private Run runAt(long address) {
+        var in = new WireReader(history.recall(address));
+        return new Run(in.difference(), in.bytes());
+    }
+
+    private Section add(Section section) {
+        Minute minute = unstored.computeIfAbsent(section.minute, _ -> new Minute());
+        minute.sections.put(section.key, section);
+        count(minute, SECTION_BYTES + section.notes.size());
+        return section;
+    }
+
+    private void count(Minute minute, int bytes) {
+        minute.bytes += bytes;
+        unstoredBytes += bytes;
+    }
+
+    private long mostBytes() {
+        return Math.max(
+                LEAST_BYTES_PER_SHARD,
+                MOST_BYTES / Math.max(1, timeline.settings().shards()));
+    }
+
+    private static Key notesKey(long lease, int thread, long number) {
+        return new Key(lease, thread, 2 * (number >>> BidNotes.NUMBER_BITS));
+    }
+
+    private static Key bitmapKey(long lease, int thread, long number) {
+        return new Key(lease, thread, 2 * (number >>> BITMAP_BITS) + 1);
+    }
+}

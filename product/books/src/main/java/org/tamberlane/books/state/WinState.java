@@ -1,0 +1,111 @@
+package org.tamberlane.books.state;
+
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * What a win's later notices need to know of it.
+ *
+ * @param win null if no notice can change it
+ * @param keeps whether what its bid reserved beyond its charge went to {@link KeptMoney}
+ * @param doubtful whether it may have been on record before, so that nothing of it may be charged
+ */
+record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
+    static final WinState SETTLED = new WinState(null, false, false);
+
+    // The first number is one of these forms, or else IN_FULL plus bits. The short forms take the rest from the notice.
+    static final int AS_SETTLED = 0;
+    static final int AS_UNPRICED = 1;
+    static final int AS_ZERO = 2;
+    private static final int IN_FULL = 3;
+    private static final int KEEPS = 1;
+    private static final int DOUBTFUL = 2;
+    private static final int NOT_ALL_CHARGED = 4;
+    private static final int LACKS_MULTIPLIER = 8;
+    private static final int UNPRICED = 16;
+    private static final int TIMING_SHIFT = 5;
+    private static final Timing[] TIMINGS = Timing.values();
+
+    static WinState of(RecordedWin win, boolean keeps, boolean doubtful) {
+        return win.isCorrectable() ? new WinState(win, keeps, doubtful) : SETTLED;
+    }
+
+    /** Charged in time with all that its bid reserved, for want of a price. */
+    static RecordedWin withoutPrice(NoticeFields notice) {
+        long reserved = notice.reservedNanoUsd();
+        return new RecordedWin(notice.day(), reserved, reserved, 0, Timing.IN_WINDOW, Notice.Kind.UNPRICED_WIN);
+    }
+
+    static RecordedWin atZero(NoticeFields notice) {
+        return new RecordedWin(notice.day(), 0, 0, 0, Timing.IN_WINDOW, Notice.Kind.WIN_WITHOUT_MULTIPLIER);
+    }
+
+    boolean isSettled() {
+        return win == null;
+    }
+
+    WireWriter write(WireWriter out, NoticeFields notice) {
+        if (win != null && keeps && !doubtful) {
+            if (win.unpriced() && win.equals(withoutPrice(notice))) {
+                return out.number(AS_UNPRICED);
+            }
+            if (win.costNanoUsd() == 0 && win.equals(atZero(notice))) {
+                return out.number(AS_ZERO);
+            }
+        }
+        return write(out);
+    }
+
+    /** In a form that can be read without a notice. */
+    WireWriter write(WireWriter out) {
+        if (win == null) {
+            return out.number(AS_SETTLED);
+        }
+        boolean allCharged = win.chargedNanoUsd() == win.costNanoUsd() && win.aboveBidNanoUsd() == 0;
+        int bits = (keeps ? KEEPS : 0)
+                | (doubtful ? DOUBTFUL : 0)
+                | (allCharged ? 0 : NOT_ALL_CHARGED)
+                | (win.lacksMultiplier() ? LACKS_MULTIPLIER : 0)
+                | (win.unpriced() ? UNPRICED : 0)
+                | (win.timing().ordinal() << TIMING_SHIFT);
+        out.number(IN_FULL + bits).number(win.day()).money(win.costNanoUsd());
+        return allCharged ? out : out.money(win.chargedNanoUsd()).money(win.aboveBidNanoUsd());
+    }
+
+    static WinState read(WireReader in, NoticeFields notice) {
+        int form = in.index();
+        return switch (form) {
+            case AS_UNPRICED -> new WinState(withoutPrice(notice), true, false);
+            case AS_ZERO -> new WinState(atZero(notice), true, false);
+            default -> read(form, in);
+        };
+    }
+
+    static WinState read(WireReader in) {
+        return read(in.index(), in);
+    }
+
+    private static WinState read(int form, WireReader in) {
+        if (form == AS_SETTLED) {
+            return SETTLED;
+        }
+        int bits = form - IN_FULL;
+        int day = (int) in.number();
+        long cost = in.money();
+        boolean allCharged = (bits & NOT_ALL_CHARGED) == 0;
+        Notice.Kind priced = (bits & LACKS_MULTIPLIER) == 0 ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
+        var win = new RecordedWin(
+                day,
+                cost,
+                allCharged ? cost : in.money(),
+                allCharged ? 0 : in.money(),
+                TIMINGS[bits >> TIMING_SHIFT],
+                (bits & UNPRICED) == 0 ? priced : Notice.Kind.UNPRICED_WIN);
+        return new WinState(win, (bits & KEEPS) != 0, (bits & DOUBTFUL) != 0);
+    }
+}
