@@ -3,6 +3,7 @@ package org.tamberlane.books;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
@@ -191,6 +192,39 @@ class LastingWinsTest {
         assertThat(spool.forward(takenAfter(before, 29), takenAfter(after, 9), takenAfter(holder.bid(), 11)))
                 .containsExactly(Receipt.SAVED, Receipt.SAVED, Receipt.GONE);
         assertThat(story.charged()).isEqualTo(1);
+    }
+
+    @Test
+    void aShorterWindowTakesNoMoneyFromAZeroWhoseLeaseHasEnded() {
+        List<Bid> bids = List.of(holder.bid(), holder.bid(), holder.bid());
+        holder.renew();
+        bids.forEach(bid -> story.notify(new Notice(WIN_WITHOUT_MULTIPLIER, bid, 0, 0)));
+        story.put(Story.campaign(0));
+        story.pass(60_000);
+        assertThat(story.books.state().leases()).isEmpty();
+        var shorter = new BooksSettings(ofSeconds(10), ofHours(1), 1, ofDays(35));
+        for (String replica : Story.REPLICAS) {
+            story.apply(new Command.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, shorter));
+        }
+        story.pass(60_000);
+
+        story.win(bids.getFirst(), 1);
+
+        assertThat(story.charged()).isEqualTo(1);
+    }
+
+    @Test
+    void aWinAfterAFinalLossIsShownAsSuchUntilTheHorizon() {
+        Bid bid = holder.bid();
+        story.lose(bid);
+        story.put(Story.campaign(0));
+        story.pass(ofMinutes(59).toMillis());
+        story.restart();
+
+        story.win(bid, 1);
+
+        assertThat(story.wins.getFirst().flags()).containsExactly("late", "after_loss");
+        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, DOLLAR, 0, 1, 1));
     }
 
     private static Notice takenAfter(Bid bid, long minutes) {

@@ -34,7 +34,7 @@ final class Corrections {
     private void correct(WinLine correction) {
         WinLine win = correctableByBidId.get(correction.bidId());
         boolean allowed = win != null
-                && win.campaignDay().equals(correction.campaignDay())
+                && (win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction))
                 && (correction.cost() == 0
                         ? win.charged() == 0 && correction.charged() > 0
                         : mayBeRepriced(win) && !correction.has("unpriced"));
@@ -53,6 +53,14 @@ final class Corrections {
                         win.charged() + correction.charged(),
                         win.writtenOff() + correction.writtenOff(),
                         correction.flags()));
+    }
+
+    /** A later day shows the difference, and is charged nothing for it. */
+    private static boolean followsFinalDay(WinLine win, WinLine correction) {
+        return correction.has("after_final_day")
+                && correction.charged() <= 0
+                && correction.campaignDay().campaign().equals(win.campaignDay().campaign())
+                && correction.campaignDay().day().compareTo(win.campaignDay().day()) > 0;
     }
 
     private static boolean mayBeRepriced(WinLine win) {

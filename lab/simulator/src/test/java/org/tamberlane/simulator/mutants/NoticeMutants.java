@@ -121,6 +121,10 @@ final class NoticeMutants {
                                 new Edit("books/state/KnownWins", "hasBit || archive.hasWon(bid)", "hasBit"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                                "a price goes on record after its day is final",
+                                new Edit(OUTCOMES, "after = charges.correctUnpaid(before, notice, book, day);", ""))
+                        .under(Fault.CUT_PAST_HORIZON),
+                new Mutant(
                         "a readable price corrects an unpriced win",
                         new Edit("books/state/WinState", "out.number(AS_UNPRICED)", "out.number(AS_SETTLED)")),
                 new Mutant(

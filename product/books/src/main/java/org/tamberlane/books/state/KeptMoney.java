@@ -138,6 +138,11 @@ final class KeptMoney {
         return nanoUsd;
     }
 
+    /** Whether money is kept for a win whose window is still open. */
+    boolean awaitsWindow() {
+        return periods.tailMap(CLOSED, false).values().stream().anyMatch(period -> !period.isEmpty());
+    }
+
     void closeDue() {
         for (Period period : List.copyOf(periods.tailMap(CLOSED, false).values())) {
             if (!timeline.isOpen(period.number)) {

@@ -182,16 +182,18 @@ final class Outcomes {
         }
     }
 
-    /** Forgets the losses that no win in time can follow, and moves out the wins that are past the horizon. */
+    /** Forgets the losses that are past the horizon and all claims, and moves out the wins that are past the horizon. */
     void forgetOld() {
-        lost.dropBefore(claimants.oldestStampMillis());
         recent.forgetBefore(timeline.oldestStampMillis());
         if (winsLast()) {
             horizons.note(timeline.settings(), timeline.bidStampMillis());
+            lost.dropBefore(Math.min(timeline.oldestStampMillis(), claimants.oldestStampMillis()));
+            lost.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
             known.age();
             correctable.forgetBefore(known.unarchivedFromMillis(), claimants.oldestStampMillis());
         } else {
             correctable.forgetBefore(timeline.oldestStampMillis(), claimants.oldestStampMillis());
+            lost.dropBefore(claimants.oldestStampMillis());
             won.dropBefore(timeline.oldestStampMillis());
         }
         won.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
@@ -273,7 +275,7 @@ final class Outcomes {
         }
         book.beforeChange();
         RecordedWin win = ofBid != null && surelyNew
-                ? charges.charge(notice, charges.isInTime(notice) && lost.contains(notice), book, day)
+                ? charges.charge(notice, (winsLast() || charges.isInTime(notice)) && lost.contains(notice), book, day)
                 : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         if (winsLast()) {

@@ -1,0 +1,36 @@
+package org.tamberlane.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.audit.admin.CampaignDay;
+import org.tamberlane.audit.admin.WinLine;
+import org.tamberlane.audit.summary.Tally;
+
+class CorrectionsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-05, 0, after_final_day, 5",
+        "2027-01-05, 5, after_final_day, 0",
+        "2027-01-05, 0, late, 0",
+        "2027-01-03, 0, after_final_day, 0"
+    })
+    void anotherDayCorrectsAWinOnlyAfterItsOwnIsFinalAndIsNotCharged(
+            String day, long charged, String flag, long foldedCost) {
+        List<WinLine> wins = new ArrayList<>();
+        var corrections = new Corrections(wins::add, new Tally());
+
+        corrections.read(line("2027-01-04", 0, 0));
+        corrections.read(line(day, 5, charged, "correction", flag));
+        corrections.finish();
+
+        assertThat(wins).extracting(WinLine::cost).containsExactly(foldedCost);
+    }
+
+    private static WinLine line(String day, long cost, long charged, String... flags) {
+        return new WinLine("b", "r", new CampaignDay("c", day), "", cost, charged, cost - charged, List.of(flags));
+    }
+}
