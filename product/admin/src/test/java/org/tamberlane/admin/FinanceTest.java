@@ -135,7 +135,8 @@ class FinanceTest extends ApiTest {
         assertThat(api.get("/v1/wins?from=2020-01-04T13:00:10+01:00&to=2020-01-04T12:00:20Z")
                         .lines())
                 .hasSize(10);
-        assertThat(api.get("/v1/wins?from=2020-01-05&to=2020-01-04").expect(400).text("field")).isEqualTo("to");
+        assertThat(api.get("/v1/wins?from=2020-01-05&to=2020-01-04").expect(400).text("field"))
+                .isEqualTo("to");
         assertThat(api.get("/v1/wins?from=monday").expect(400).text("field")).isEqualTo("from");
     }
 

@@ -113,7 +113,7 @@ class AnyOrderTest {
     }
 
     private void configure(Story story, Random random) {
-        long windowSeconds = 10 + random.nextInt(300);
+        long windowSeconds = 10L + random.nextInt(300);
         horizonSeconds = windowSeconds + 1 + random.nextInt(random.nextBoolean() ? 60 : 4_000);
         story.apply(new Command.Configure(
                 new BooksSettings(ofSeconds(windowSeconds), ofSeconds(horizonSeconds), 0, ofDays(1))));

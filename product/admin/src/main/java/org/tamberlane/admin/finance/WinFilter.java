@@ -18,7 +18,11 @@ final class WinFilter {
         static Bound parse(String text) {
             // An offset's plus sign arrives as a space unless it was escaped.
             return text.contains(":")
-                    ? new Bound(false, OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli())
+                    ? new Bound(
+                            false,
+                            OffsetDateTime.parse(text.replace(' ', '+'))
+                                    .toInstant()
+                                    .toEpochMilli())
                     : new Bound(true, LocalDate.parse(text).toEpochDay());
         }
 
@@ -28,7 +32,9 @@ final class WinFilter {
         }
 
         Predicate<WinRow> before(int daysLater) {
-            return isDay ? win -> win.recorded().day() < value + daysLater : win -> win.bid().timeMillis() < value;
+            return isDay
+                    ? win -> win.recorded().day() < value + daysLater
+                    : win -> win.bid().timeMillis() < value;
         }
     }
 

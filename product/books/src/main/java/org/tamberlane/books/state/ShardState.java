@@ -103,8 +103,9 @@ public final class ShardState {
                     epochs.found(time.wallMillis());
                 }
                 // Even a permit for which nothing has been granted yet may still be bid under.
-                boolean bidsMayBeOpen = (!campaigns.all().isEmpty() && !leases.all().isEmpty())
-                        || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
+                boolean bidsMayBeOpen =
+                        (!campaigns.all().isEmpty() && !leases.all().isEmpty())
+                                || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
                 timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
                 if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)
                         || (timeline.format() >= Format.DATE_RETURNS

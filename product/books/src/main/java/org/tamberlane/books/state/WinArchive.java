@@ -17,7 +17,7 @@ import org.tamberlane.books.BidKey;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
-import org.tamberlane.books.state.WinIndex.Key;
+import org.tamberlane.books.state.WinIndex.SectionKey;
 import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -40,10 +40,10 @@ final class WinArchive {
 
     private static final class Section extends Page {
         final long minute;
-        final Key key;
+        final SectionKey key;
         final BidNotes notes;
 
-        Section(long minute, Key key, BidNotes notes) {
+        Section(long minute, SectionKey key, BidNotes notes) {
             this.minute = minute;
             this.key = key;
             this.notes = notes;
@@ -57,7 +57,7 @@ final class WinArchive {
     }
 
     private static final class Minute {
-        final SortedMap<Key, Section> sections = new TreeMap<>();
+        final SortedMap<SectionKey, Section> sections = new TreeMap<>();
         long bytes;
     }
 
@@ -80,7 +80,7 @@ final class WinArchive {
     @Nullable
     WireReader noteOn(NoticeFields bid) {
         long minute = bid.stampMillis() / BidSet.MINUTE_MILLIS;
-        Key key = notesKey(bid.lease(), bid.thread(), bid.number());
+        SectionKey key = notesKey(bid.lease(), bid.thread(), bid.number());
         Minute inMemory = unstored.get(minute);
         Section section = inMemory == null ? null : inMemory.sections.get(key);
         WireReader note = section == null ? null : section.notes.find(bid.number());
@@ -102,7 +102,7 @@ final class WinArchive {
     }
 
     void note(long minute, BidKey bid, byte[] note) {
-        Key key = notesKey(bid.lease(), bid.thread(), bid.number());
+        SectionKey key = notesKey(bid.lease(), bid.thread(), bid.number());
         Minute inMemory = unstored.computeIfAbsent(minute, _ -> new Minute());
         Section section = inMemory.sections.get(key);
         if (section == null) {
@@ -144,13 +144,15 @@ final class WinArchive {
         for (int left = header.index(); left > 0; left--) {
             WireReader in = snapshot.next();
             add(new Section(
-                    in.amount(), new Key(in.number(), (int) in.number(), in.amount()), new BidNotes(in.bytes())));
+                    in.amount(),
+                    new SectionKey(in.number(), (int) in.number(), in.amount()),
+                    new BidNotes(in.bytes())));
         }
     }
 
     private void store(long minute, List<BidSet.Bitmap> won) {
         long firstAddress = history.end();
-        SortedMap<Key, Long> addresses = new TreeMap<>();
+        SortedMap<SectionKey, Long> addresses = new TreeMap<>();
         Minute inMemory = unstored.remove(minute);
         if (inMemory != null) {
             unstoredBytes -= inMemory.bytes;
@@ -213,11 +215,11 @@ final class WinArchive {
                 MOST_BYTES / Math.max(1, timeline.settings().shards()));
     }
 
-    private static Key notesKey(long lease, int thread, long number) {
-        return new Key(lease, thread, 2 * (number >>> BidNotes.NUMBER_BITS));
+    private static SectionKey notesKey(long lease, int thread, long number) {
+        return new SectionKey(lease, thread, 2 * (number >>> BidNotes.NUMBER_BITS));
     }
 
-    private static Key bitmapKey(long lease, int thread, long number) {
-        return new Key(lease, thread, 2 * (number >>> BITMAP_BITS) + 1);
+    private static SectionKey bitmapKey(long lease, int thread, long number) {
+        return new SectionKey(lease, thread, 2 * (number >>> BITMAP_BITS) + 1);
     }
 }

@@ -26,13 +26,13 @@ final class WinIndex {
     private static final int ENTRY_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
     /** Some of the bids of one bidder thread. The archive says what a section is. */
-    record Key(long lease, int thread, long section) implements Comparable<Key> {
-        private static final Comparator<Key> ORDER = Comparator.comparingLong(Key::lease)
-                .thenComparingInt(Key::thread)
-                .thenComparingLong(Key::section);
+    record SectionKey(long lease, int thread, long section) implements Comparable<SectionKey> {
+        private static final Comparator<SectionKey> ORDER = Comparator.comparingLong(SectionKey::lease)
+                .thenComparingInt(SectionKey::thread)
+                .thenComparingLong(SectionKey::section);
 
         @Override
-        public int compareTo(Key other) {
+        public int compareTo(SectionKey other) {
             return ORDER.compare(this, other);
         }
     }
@@ -59,7 +59,7 @@ final class WinIndex {
         this.mostCachedBytes = mostCachedBytes;
     }
 
-    long addressOf(long minute, Key key) {
+    long addressOf(long minute, SectionKey key) {
         ByteBuffer directory = directoryOf(minute);
         int low = 0;
         int high = directory.capacity() / ENTRY_BYTES;
@@ -76,8 +76,8 @@ final class WinIndex {
     }
 
     /** Notes where the newest records of some of a minute's keys are. None lies before {@code firstAddress}. */
-    void put(long minute, SortedMap<Key, Long> addresses, long firstAddress) {
-        SortedMap<Key, Long> all = new TreeMap<>(addresses);
+    void put(long minute, SortedMap<SectionKey, Long> addresses, long firstAddress) {
+        SortedMap<SectionKey, Long> all = new TreeMap<>(addresses);
         ByteBuffer before = directoryOf(minute);
         for (int place = 0; place < before.capacity() / ENTRY_BYTES; place++) {
             all.putIfAbsent(keyAt(before, place), addressAt(before, place));
@@ -189,9 +189,9 @@ final class WinIndex {
         return (int) (minute % MINUTES_PER_DAY) / MINUTES_PER_HOUR;
     }
 
-    private static Key keyAt(ByteBuffer directory, int place) {
+    private static SectionKey keyAt(ByteBuffer directory, int place) {
         int at = place * ENTRY_BYTES;
-        return new Key(
+        return new SectionKey(
                 directory.getLong(at),
                 directory.getInt(at + Long.BYTES),
                 directory.getLong(at + Long.BYTES + Integer.BYTES));

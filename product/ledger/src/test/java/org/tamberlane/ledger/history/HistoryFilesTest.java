@@ -59,7 +59,9 @@ class HistoryFilesTest {
     }
 
     private HistoryFiles open() throws IOException {
-        return new HistoryFiles(
-                new BlockLog(new Segments(folder, Segments.HISTORY), _ -> peersAnswers.remove().get(), Throwable::printStackTrace));
+        return new HistoryFiles(new BlockLog(
+                new Segments(folder, Segments.HISTORY),
+                _ -> peersAnswers.remove().get(),
+                Throwable::printStackTrace));
     }
 }
