@@ -3,9 +3,16 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tamberlane.admin.http.HeavyWork;
 
 class ChangesTest extends ApiTest {
     private static final String[] MANAGER = {"Authorization", "Bearer " + TestApi.token("write")};
@@ -34,6 +41,26 @@ class ChangesTest extends ApiTest {
                         "3 on-call targeting.countries: null -> [\"DEU\"]",
                         "4 on-call pacing: even -> asap",
                         "4 on-call end_time: null -> 2020-02-01T00:00:00Z");
+    }
+
+    @Test
+    @Timeout(60)
+    void changesOfHugeCampaignsAreComparedOneAtATime() throws Exception {
+        ObjectNode huge = TestApi.campaign("huge");
+        ArrayNode sites = huge.putObject("targeting").putArray("properties");
+        IntStream.range(0, 30_000).forEach(site -> sites.add("a-rather-long-name-of-a-site-" + site + ".example"));
+        api.put(huge).expect(201);
+        api.patch("huge", "{\"targeting\": {\"countries\": [\"DEU\"]}}").expect(200);
+
+        CompletableFuture<List<String>> waiting = HeavyWork.toCompare(Long.MAX_VALUE)
+                .get(() -> {
+                    var read = CompletableFuture.supplyAsync(() -> lines("?campaign=huge"), Thread::startVirtualThread);
+                    assertThat(lines("?campaign=sale")).hasSize(8);
+                    assertThat(read.copy()).failsWithin(Duration.ofSeconds(2));
+                    return read;
+                });
+
+        assertThat(waiting.get()).contains("2 on-call targeting.countries: null -> [\"DEU\"]");
     }
 
     @Test

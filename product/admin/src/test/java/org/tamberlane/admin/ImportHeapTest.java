@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.command.Command;
 
 /** What an import keeps in the heap goes by the size of its file, whatever the file holds or changes. */
 @Timeout(120)
@@ -54,6 +57,23 @@ class ImportHeapTest {
         var last = api.get("/v1/campaigns/c599");
         assertThat(last.text("targeting/countries/0")).isEqualTo("USA");
         assertThat(last.text("creatives/4/markup")).hasSize(50_000);
+    }
+
+    @Test
+    void aBatchOfPricesCopiesFewLargeCampaigns() {
+        api.bulk("POST", "", lines(IntStream.range(0, 60).mapToObj(i -> large("c" + i))))
+                .expect(200);
+        Queue<Integer> rowsOfBatches = new ConcurrentLinkedQueue<>();
+        api.shards.forEach(shard -> shard.beforeSubmit = command -> {
+            if (command instanceof Command.Edit edit) {
+                rowsOfBatches.add(edit.writes().size());
+            }
+        });
+
+        api.bulk("PATCH", "", "id,bid_cpm\n" + lines(IntStream.range(0, 60).mapToObj(i -> "c" + i + ",3")))
+                .expect(200);
+
+        assertThat(rowsOfBatches).isNotEmpty().allMatch(rows -> rows <= 8);
     }
 
     @Test

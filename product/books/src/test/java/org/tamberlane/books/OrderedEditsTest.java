@@ -6,13 +6,16 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Command.Switch;
 import org.tamberlane.books.command.Freshness;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
 
 /** Edits that come late, and the numbers of the stop switch's turns. */
@@ -35,6 +38,21 @@ class OrderedEditsTest {
         story.apply(RAISE.with(new Freshness(1_000, false)));
         assertThat(dailyDollars(story)).isEqualTo(900);
         assertThat(story.apply(RAISE.with(new Freshness(999, false)))).isInstanceOf(Result.Edited.class);
+    }
+
+    @Test
+    void onlyASingleWriteThatWasOvertakenIsAnsweredWithItsCampaign() {
+        var story = new Story(10);
+        var cut = new CampaignWrite(
+                PackedCampaign.of(Story.campaign(5)),
+                CampaignWrite.ANY_VERSION,
+                new Merge(Set.of(Merge.Part.DAILY_BUDGET), 0));
+
+        assertThat(((Result.Edited) story.apply(new Command.Edit("dana", List.of(cut, cut)))).outcomes())
+                .hasSize(2)
+                .allMatch(outcome -> outcome.stored() && outcome.campaign() == null);
+        assertThat(((Result.Edited) story.apply(new Command.Edit("dana", List.of(cut)))).outcomes())
+                .allMatch(outcome -> outcome.campaign() != null);
     }
 
     @Test

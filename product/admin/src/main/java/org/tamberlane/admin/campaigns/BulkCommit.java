@@ -25,6 +25,11 @@ final class BulkCommit {
     private static final int BATCH_BYTES = 512 << 10;
     private static final int BATCH_ROWS = 1_000;
 
+    /** A new price is small in the log, but copies its whole campaign, here and in the books. */
+    private static final int BATCH_COPIED_BYTES = 2 << 20;
+
+    private static final int IN_FLIGHT_COPIED_BYTES = 24 << 20;
+
     private final Shards shards;
     private final Writer writer;
     private final IntConsumer onProgress;
@@ -67,7 +72,9 @@ final class BulkCommit {
         // Closing it waits for the batches in flight, so that after a failure the tally is final.
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             while (!waiting.isEmpty() || !inFlight.isEmpty()) {
-                while (!waiting.isEmpty() && inFlight.size() < window.batches()) {
+                while (!waiting.isEmpty()
+                        && inFlight.size()
+                                < Math.min(window.batches(), waiting.element().mostInFlight())) {
                     Batch batch = waiting.remove();
                     inFlight.add(CompletableFuture.supplyAsync(() -> commitBatch(batch), threads));
                 }
@@ -117,18 +124,26 @@ final class BulkCommit {
         private final Shard shard;
         private final List<Planned> rows = new ArrayList<>();
         private int bytes;
+        private long copiedBytes;
 
         Batch(Shard shard) {
             this.shard = shard;
         }
 
         boolean hasRoomFor(Planned row) {
-            return rows.size() < BATCH_ROWS && bytes + row.bytes() <= BATCH_BYTES;
+            return rows.size() < BATCH_ROWS
+                    && bytes + row.bytes() <= BATCH_BYTES
+                    && copiedBytes + row.copiedBytes() <= BATCH_COPIED_BYTES;
+        }
+
+        long mostInFlight() {
+            return Math.ceilDiv(IN_FLIGHT_COPIED_BYTES, Math.max(1, copiedBytes));
         }
 
         void add(Planned row) {
             rows.add(row);
             bytes += row.bytes();
+            copiedBytes += row.copiedBytes();
         }
     }
 }

@@ -41,9 +41,6 @@ record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVer
     /** How much text one thread keeps parsed, to look its campaigns up together. */
     private static final int MAX_PARSED_BYTES = 256 << 10;
 
-    /** A row or a stored campaign of more bytes than this can take a hundred megabytes as objects. */
-    private static final int HUGE_BYTES = 1 << 20;
-
     /** How much more than their rows' text the campaigns that a plan keeps may take. */
     private static final long MAX_KEPT_BYTES = 32 << 20;
 
@@ -117,11 +114,11 @@ record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVer
     }
 
     private static boolean isHuge(Row row) {
-        return row.bytes() > HUGE_BYTES;
+        return row.bytes() > HeavyWork.HUGE_BYTES;
     }
 
     private static boolean isHuge(@Nullable PackedCampaign stored) {
-        return stored != null && stored.offer().length > HUGE_BYTES;
+        return stored != null && stored.offer().length > HeavyWork.HUGE_BYTES;
     }
 
     private List<Parsed> parseSome(Iterator<Row> rows, List<Checked> checked) {

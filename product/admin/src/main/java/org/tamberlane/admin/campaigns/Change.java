@@ -59,6 +59,11 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
         return sharesOffer ? 0 : after.offer().length;
     }
 
+    /** The size of the versions that {@link #describe} unpacks. */
+    long bothBytes() {
+        return before == null ? 0 : (long) before.offer().length + after.offer().length;
+    }
+
     /** For a dry run: the campaign's id, and each changed field's old and new value. */
     ObjectNode describe() {
         ObjectNode json = Json.MAPPER.createObjectNode().put("id", after.id());

@@ -18,6 +18,7 @@ final class Planned implements BulkPlan.Checked {
     private final Change.Kind kind;
     private final Usage growth;
     private final int bytes;
+    private final long copiedBytes;
     private final long heapBytes;
     private @Nullable Supplier<Change> change;
 
@@ -30,7 +31,8 @@ final class Planned implements BulkPlan.Checked {
         kind = change.kind();
         growth = change.growth();
         bytes = change.bytes();
-        heapBytes = Change.OUTLINES_BYTES + (again == null ? change.copiedBytes() : 0);
+        copiedBytes = change.copiedBytes();
+        heapBytes = Change.OUTLINES_BYTES + (again == null ? copiedBytes : 0);
     }
 
     @Override
@@ -59,6 +61,11 @@ final class Planned implements BulkPlan.Checked {
     /** Nearly its size in the log. */
     int bytes() {
         return bytes;
+    }
+
+    /** The heap that its change takes while it is committed. */
+    long copiedBytes() {
+        return copiedBytes;
     }
 
     /** Roughly the heap that it keeps beside the books' own. */

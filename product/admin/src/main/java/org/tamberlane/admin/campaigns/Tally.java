@@ -40,8 +40,8 @@ final class Tally {
                 if (kindOf.apply(row) != Change.Kind.NONE) {
                     Change change = changeOf.apply(row);
                     // As text, which is far smaller than the tree while it waits for the client.
-                    json.writeRawValue(
-                            HeavyWork.READERS.get(() -> change.describe().toString()));
+                    json.writeRawValue(HeavyWork.toCompare(change.bothBytes())
+                            .get(() -> change.describe().toString()));
                 }
             }
             json.writeEndArray();

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.Difference;
+import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.books.history.CampaignChange.Settings;
 
 /**
  * One field of a campaign's JSON that an edit changed. A list is shown as JSON, and an absent field as null.
@@ -27,10 +29,12 @@ record FieldChange(
         addAmount("daily_budget", before == null ? null : before.dailyNanoUsd(), after.dailyNanoUsd(), fields);
         addAmount("total_budget", before == null ? null : before.totalNanoUsd(), after.totalNanoUsd(), fields);
         if (!change.others().isEmpty()) {
-            Difference.between(
-                            change.others().getFirst().toCampaign(),
-                            change.others().getLast().toCampaign())
-                    .forEach(each -> fields.add(new FieldChange(each.field(), text(each.from()), text(each.to()))));
+            Settings from = change.others().getFirst();
+            Settings to = change.others().getLast();
+            HeavyWork.toCompare((long) from.offer().length + to.offer().length)
+                    .run(() -> Difference.between(from.toCampaign(), to.toCampaign())
+                            .forEach(each ->
+                                    fields.add(new FieldChange(each.field(), text(each.from()), text(each.to())))));
         }
         return fields;
     }

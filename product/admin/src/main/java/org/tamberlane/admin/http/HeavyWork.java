@@ -16,12 +16,22 @@ public final class HeavyWork {
     /** For their rows and campaigns of megabytes. A thread that has this turn waits for no other. */
     public static final HeavyWork HUGE_ROWS = new HeavyWork(1);
 
+    /** A row or a campaign of more bytes than this can take a hundred megabytes as objects. */
+    public static final int HUGE_BYTES = 1 << 20;
+
+    private static final HeavyWork HUGE_COMPARISONS = new HeavyWork(1);
+
     private final int threads;
     private final Semaphore turns;
 
     private HeavyWork(int threads) {
         this.threads = threads;
         this.turns = new Semaphore(threads, true);
+    }
+
+    /** For a reader that unpacks two versions of a campaign, of so many bytes together. */
+    public static HeavyWork toCompare(long bytes) {
+        return bytes > HUGE_BYTES ? HUGE_COMPARISONS : READERS;
     }
 
     public int threads() {

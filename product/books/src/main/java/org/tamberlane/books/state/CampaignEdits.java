@@ -22,6 +22,10 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
         campaigns.zones.learn(edit.zones());
         List<WriteOutcome> written = new ArrayList<>();
         edit.writes().forEach(write -> written.add(write(edit.actor(), write, freshness.yields())));
+        if (written.size() > 1) {
+            // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
+            written.replaceAll(outcome -> outcome.with(null));
+        }
         return new Result.Edited(written);
     }
 
