@@ -11,6 +11,10 @@ A bidder drains first, since a crash would lose the wins that it has yet to spoo
 
 Stopping at any difference would have been wrong. New books have no tag until they know the date, and a slow broker can pass such a reply on after a tagged one. Those replies are dropped.
 
+The first version passed its unit test and failed the script: the bidder never stopped, and never bid again. A broker gives no answer to a bidder whose listings are ahead of its own,
+so this one never heard the new epoch. A broker now names its epoch when it opens a lease.
+The simulator then stopped a healthy broker, by handing it a reply that had been sent before its restart. So only replies to the holder's own lease count.
+
 **Tests.** `OtherBooksTest`, and `review_survivors_bid_old_campaigns`.
 
 **Cost.** A broker or bidder that was left running through a restore now exits. The manual always said to stop them.

@@ -3,6 +3,7 @@ package org.tamberlane.escrow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,10 +30,14 @@ class OtherBooksTest {
     @ValueSource(longs = {Bid.UNTAGGED, 7})
     void aBidderStopsThoughItsBrokersWereRestarted(long epoch) {
         var rig = new Rig(Rig.BID, epoch);
+        rig.listMore(10);
+        rig.run(1_000);
+        // It asks for money that no broker of the new books has heard of.
+        IntStream.range(0, 20).forEach(_ -> rig.bid(10));
         rig.lost = _ -> true;
         rig.run(100);
         rig.startBrokers();
-        rig.epoch = 8;
+        rig.foundAnew(8);
         rig.lost = _ -> false;
 
         assertThatThrownBy(() -> rig.run(10_000))

@@ -46,7 +46,7 @@ final class Rig implements Wallet.Listener {
 
     record Hop(String broker, boolean withLedger, Message message) {}
 
-    private final Feed<Listing> listings = new Feed<>();
+    private Feed<Listing> listings = new Feed<>();
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long ledgerMillis;
@@ -92,6 +92,13 @@ final class Rig implements Wallet.Listener {
         list(1, true);
         // Long enough to settle on the first broker, whichever answered first.
         run(5_000);
+    }
+
+    /** New books, which count their listings from the start. */
+    void foundAnew(long newEpoch) {
+        epoch = newEpoch;
+        listings = new Feed<>();
+        list(1, true);
     }
 
     void startBrokers() {

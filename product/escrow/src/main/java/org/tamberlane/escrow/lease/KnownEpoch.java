@@ -8,15 +8,15 @@ import org.tamberlane.escrow.message.Message.Reply;
  * books use the same campaign numbers and sequences for other things.
  */
 public final class KnownEpoch {
-    /** The holder must stop. Nothing of the reply has been applied. */
+    /** The holder must stop. Nothing of the message has been applied. */
     public static final class ChangedException extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
-        ChangedException(Reply reply, long known) {
-            super("shard " + reply.shard()
+        ChangedException(int shard, long known, long heard) {
+            super("shard " + shard
                     + ": the ledger was restored or founded anew, or is another one. This node has"
                     + " the campaigns of epoch " + known + ", and hears epoch "
-                    + reply.terms().epoch() + ". Start it again");
+                    + heard + ". Start it again");
         }
     }
 
@@ -24,19 +24,28 @@ public final class KnownEpoch {
     private long epoch = Bid.UNTAGGED;
 
     /**
-     * Whether a reply may be applied. New books have no tag until they know the date, and no campaigns either, so such
+     * Whether a reply may be applied to a lease. New books have no tag until they know the date, and no campaigns either, so such
      * a reply may be a slow one of the known books.
      *
      * @throws ChangedException if it comes from other books
      */
-    public boolean admits(Reply reply) {
+    public boolean admits(Reply reply, Holder<?> holder) {
+        if (reply.lease() != holder.lease()) {
+            return false;
+        }
         long heard = reply.terms().epoch();
         if (!isKnown) {
             epoch = heard;
             isKnown = heard != Bid.UNTAGGED || !reply.listings().isEmpty();
-        } else if (heard != epoch && heard != Bid.UNTAGGED) {
-            throw new ChangedException(reply, epoch);
         }
+        requireNoOther(reply.shard(), heard);
         return heard == epoch;
+    }
+
+    /** @throws ChangedException if the tag is that of other books */
+    public void requireNoOther(int shard, long heard) {
+        if (isKnown && heard != epoch && heard != Bid.UNTAGGED) {
+            throw new ChangedException(shard, epoch, heard);
+        }
     }
 }

@@ -24,8 +24,16 @@ public sealed interface Message {
      */
     record Open(int shard, long nonce, String holder, String region) implements Message {}
 
-    /** Down: the new lease. It carries no permit yet. */
-    record Opened(int shard, long nonce, long lease) implements Message {}
+    /**
+     * Down: the new lease. It carries no permit yet.
+     *
+     * @param epoch from a broker, which gives no reply to a bidder whose listings are ahead, as those of other books may be
+     */
+    record Opened(int shard, long nonce, long lease, long epoch) implements Message {
+        public Opened(int shard, long nonce, long lease) {
+            this(shard, nonce, lease, Bid.UNTAGGED);
+        }
+    }
 
     /**
      * Up: keeps a lease alive and asks for a permit.

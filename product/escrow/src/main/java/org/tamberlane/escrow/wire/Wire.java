@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.wire;
 
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Message.BidsSent;
 import org.tamberlane.escrow.message.Message.Claims;
@@ -107,7 +108,11 @@ public final class Wire {
         return switch (message) {
             case Open open ->
                 out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
-            case Opened opened -> out.choice(Type.OPENED).number(opened.nonce()).number(opened.lease());
+            case Opened opened ->
+                out.choice(Type.OPENED)
+                        .number(opened.nonce())
+                        .number(opened.lease())
+                        .number(opened.epoch());
             case Renewal renewal -> writeRenewal(out.choice(Type.RENEWAL), renewal, format);
             case Reply reply -> writeReply(out.choice(Type.REPLY), reply);
             case Ended ended -> out.choice(Type.ENDED).number(ended.lease());
@@ -149,7 +154,7 @@ public final class Wire {
         boolean packed = format >= Format.PACKED_MESSAGES;
         return switch (in.choice(TYPES)) {
             case OPEN -> new Open(shard, in.number(), in.text(), in.text());
-            case OPENED -> new Opened(shard, in.number(), in.amount());
+            case OPENED -> new Opened(shard, in.number(), in.amount(), in.more() ? in.number() : Bid.UNTAGGED);
             case RENEWAL ->
                 new Renewal(
                         shard,
