@@ -13,14 +13,21 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,9 +54,8 @@ public final class AdminClient implements AutoCloseable {
     private final List<URI> urls;
     private final String token;
     private final HttpClient http;
-    private boolean foundAwakeNode;
 
-    private record Attempt(URI url, boolean hasLargeBody, Future<HttpResponse<InputStream>> answer) {}
+    private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {}
 
     /** A refusal that the caller can overrule. */
     static final class Conflict extends UserError {
@@ -112,78 +118,128 @@ public final class AdminClient implements AutoCloseable {
 
     /** The body of a successful answer, from a node that has just been seen to be awake. A refusal becomes a {@link UserError}. */
     public InputStream send(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
-        if (urls.size() > 1 && !foundAwakeNode) {
-            // A frozen node would carry the call out when it wakes, so only a harmless one may find that out.
-            try (InputStream _ = sendToAny("/v1/nodes", _ -> {})) {
-                foundAwakeNode = true;
-            } catch (IOException e) {
-                throw brokeOff(e);
+        Map<URI, String> failures = new LinkedHashMap<>();
+        while (true) {
+            if (urlsBut(failures.keySet()).size() > 1) {
+                // The first node that answers becomes the first of the URLs.
+                try {
+                    race("/v1/nodes", _ -> {}, failures).close();
+                } catch (IOException e) {
+                    throw brokeOff(e);
+                }
+            }
+            URI url = urlsBut(failures.keySet()).stream().findFirst().orElseThrow(() -> noNode(failures));
+            Attempt attempt = ask(url, path, UUID.randomUUID().toString(), complete);
+            // Hanging up keeps the node from carrying the call out when it wakes. The only node is waited for.
+            Thread vigil = vigil(url).keep(() -> urls.size() > 1 && attempt.answer.cancel(true));
+            try {
+                InputStream body = bodyOf(attempt, failures);
+                if (body != null) {
+                    return body;
+                }
+            } finally {
+                vigil.interrupt();
             }
         }
-        return send(path, Long.MAX_VALUE, complete);
     }
 
     /** As {@link #send}, for a call that counts once however many nodes get it. It asks another while one is silent. */
     InputStream sendToAny(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
-        return send(path, NEXT_NODE_MILLIS, complete);
+        return race(path, complete, new LinkedHashMap<>());
     }
 
-    private InputStream send(String path, long patienceMillis, Consumer<HttpRequest.Builder> complete)
+    /** While any node's first answer is awaited, those that have failed are asked again in turn. */
+    private InputStream race(String path, Consumer<HttpRequest.Builder> complete, Map<URI, String> failures)
             throws InterruptedException {
-        List<String> failures = new ArrayList<>();
         String key = UUID.randomUUID().toString();
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
-        for (int asked = 0; failures.size() < urls.size(); ) {
-            if (asked < urls.size()) {
-                URI url = urls.get(asked++);
-                var request = HttpRequest.newBuilder(URI.create(url.toString().replaceAll("/+$", "") + path))
-                        .timeout(ANSWER_LIMIT)
-                        .header(EditKeys.HEADER, key)
-                        .header("Authorization", "Bearer " + token);
-                complete.accept(request);
-                HttpRequest built = request.build();
-                boolean hasLargeBody =
-                        built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
-                var answer = http.sendAsync(built, HttpResponse.BodyHandlers.ofInputStream());
-                var _ = answer.whenComplete((_, _) -> ended.add(new Attempt(url, hasLargeBody, answer)));
+        Set<URI> asked = new HashSet<>(failures.keySet());
+        Queue<URI> again = new ArrayDeque<>();
+        boolean hasWaited = false;
+        while (!urlsBut(failures.keySet()).isEmpty()) {
+            URI url = urlsBut(asked).stream().findFirst().orElse(null);
+            if (url == null && hasWaited) {
+                url = again.poll();
             }
-            Attempt attempt = ended.poll(patienceMillis, TimeUnit.MILLISECONDS);
-            InputStream body = attempt == null ? null : bodyOf(attempt, failures);
-            if (body != null) {
-                return body;
+            if (url != null) {
+                asked.add(url);
+                Attempt attempt = ask(url, path, key, complete);
+                var _ = attempt.answer.whenComplete((_, _) -> ended.add(attempt));
+            }
+            Attempt attempt = ended.poll(NEXT_NODE_MILLIS, TimeUnit.MILLISECONDS);
+            hasWaited = attempt == null;
+            if (attempt != null) {
+                InputStream body = bodyOf(attempt, failures);
+                if (body != null) {
+                    return body;
+                }
+                again.add(attempt.url);
             }
         }
-        throw new UserError("no ledger node could serve the call:\n  " + String.join("\n  ", failures));
+        throw noNode(failures);
+    }
+
+    private Attempt ask(URI url, String path, String key, Consumer<HttpRequest.Builder> complete) {
+        var request = HttpRequest.newBuilder(at(url, path))
+                .timeout(ANSWER_LIMIT)
+                .header(EditKeys.HEADER, key)
+                .header("Authorization", "Bearer " + token);
+        complete.accept(request);
+        HttpRequest built = request.build();
+        boolean hasLargeBody = built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
+        return new Attempt(url, hasLargeBody, http.sendAsync(built, HttpResponse.BodyHandlers.ofInputStream()));
+    }
+
+    private List<URI> urlsBut(Set<URI> others) {
+        return urls.stream().filter(url -> !others.contains(url)).toList();
+    }
+
+    private Vigil vigil(URI url) {
+        return new Vigil(http, at(url, "/console/icon.svg"));
+    }
+
+    private static URI at(URI url, String path) {
+        return URI.create(url.toString().replaceAll("/+$", "") + path);
+    }
+
+    private static UserError noNode(Map<URI, String> failures) {
+        var text = new StringJoiner("\n  ").add("no ledger node could serve the call:");
+        failures.forEach((url, reason) -> text.add(url + ": " + reason));
+        return new UserError(text.toString());
     }
 
     /** Null, with one more failure, if another node may do better. */
-    private @Nullable InputStream bodyOf(Attempt attempt, List<String> failures) throws InterruptedException {
+    private @Nullable InputStream bodyOf(Attempt attempt, Map<URI, String> failures) throws InterruptedException {
         try {
             HttpResponse<InputStream> response = attempt.answer.get();
             if (response.statusCode() / 100 == 2) {
                 Collections.rotate(urls, -urls.indexOf(attempt.url));
-                return response.body();
+                failures.remove(attempt.url);
+                return vigil(attempt.url).guard(response.body());
             }
             String reason = reason(response);
             if (response.statusCode() != 503) {
                 throw response.statusCode() == 409 ? new Conflict(reason) : new UserError(reason);
             }
-            failures.add(attempt.url + ": " + reason);
+            failures.put(attempt.url, reason);
             learnNodes(attempt.url, response);
-        } catch (ExecutionException e) {
+        } catch (ExecutionException | CancellationException e) {
+            boolean isFrozen = e instanceof CancellationException || e.getCause() instanceof CancellationException;
+            String cause = isFrozen ? Vigil.FROZEN : String.valueOf(e.getCause());
             if (attempt.hasLargeBody && !isFailureToConnect(e.getCause())) {
                 throw new UserError(
-                        attempt.url + " took the file and gave no answer: " + e.getCause()
+                        attempt.url + " took the file and gave no answer: " + cause
                                 + "\nIt was sent to no other node, in case it is the cause. See that node's log; it is safe to run the command again.",
                         e);
             }
-            failures.add(attempt.url + ": "
-                    + (e.getCause() instanceof SSLHandshakeException refusal
+            failures.put(
+                    attempt.url,
+                    e.getCause() instanceof SSLHandshakeException refusal
                             ? refusal.getMessage()
                                     + "\n  If a private authority signed its certificate, pass --ca-file."
-                            : e.getCause()));
+                            : cause);
         } catch (IOException e) {
-            failures.add(attempt.url + ": " + e);
+            failures.put(attempt.url, e.toString());
         }
         return null;
     }
@@ -230,7 +286,7 @@ public final class AdminClient implements AutoCloseable {
                 .flatMap(list -> Stream.of(list.split(" ")))
                 .map(URI::create)
                 .toList();
-        URI asked = URI.create(url.toString().replaceAll("/+$", ""));
+        URI asked = at(url, "");
         nodes.stream()
                 .filter(node -> nodes.contains(asked) || "https".equals(node.getScheme()))
                 .filter(node -> !node.equals(asked) && !urls.contains(node))
