@@ -703,6 +703,7 @@ components:
         matched: {enum: [advertiser, id, part], description: What the text was taken for}
         others: {$ref: "#/components/schemas/Count", description: How many more `match=part` would find}
         budget: {$ref: "#/components/schemas/Dollars"}
+        archived_budget: {$ref: "#/components/schemas/Dollars", description: The part of `budget` that is archived campaigns'}
         charged: {$ref: "#/components/schemas/Dollars"}
         held: {$ref: "#/components/schemas/Dollars"}
         campaigns:

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -161,7 +162,7 @@ class ConsoleTest {
     }
 
     @Test
-    void typingStillReplacesASelectedBudgetThatAnotherTabHasChanged() {
+    void typingOverASelectedBudgetDoesNotOverwriteAnotherTabsCut() {
         open("write", "campaigns/sale");
         typeBudget("");
         api.patch("sale", "{\"daily_budget\": 12}");
@@ -169,12 +170,12 @@ class ConsoleTest {
 
         new Actions(browser).sendKeys("30", Keys.ENTER).perform();
 
-        awaitText("#outcome", "The budget is saved.");
-        assertThat(stored()).isEqualTo("30.00 active");
+        awaitText("#outcome", "changed this campaign's budget to $12.00 while you typed 30.");
+        assertThat(stored()).isEqualTo("12.00 active");
     }
 
     @Test
-    void anotherTabsBudgetDoesNotRewriteTheFieldUnderTheCursor() {
+    void anotherTabsCutIsNeitherWrittenUnderTheCursorNorOverwrittenByOneDigit() {
         open("write", "campaigns/sale");
         typeBudget("");
         new Actions(browser).sendKeys(Keys.HOME, Keys.ARROW_RIGHT).perform();
@@ -183,8 +184,159 @@ class ConsoleTest {
 
         new Actions(browser).sendKeys(Keys.BACK_SPACE, "2", Keys.ENTER).perform();
 
+        awaitText("#outcome", "changed this campaign's budget to $12.00 while you typed 200.00.");
+        assertThat(stored()).isEqualTo("12.00 active");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"active", "paused"})
+    void anOldPageDoesNotReviveAnArchivedCampaign(String shown) {
+        api.patch("sale", "{\"status\": \"" + shown + "\"}");
+        open("write", "campaigns/sale");
+        WebElement button = control("#pause");
+
+        whileThePageIsOld(() -> {
+            api.patch("sale", "{\"status\": \"archived\"}");
+            button.click();
+            awaitText("#outcome", "Not saved: someone else has archived this campaign.");
+        });
+
+        assertThat(stored()).isEqualTo("100.00 archived");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"active, paused, Paused.", "paused, active, Resumed."})
+    void anOldPageStillPausesAndResumesAfterOtherEdits(String shown, String wanted, String said) {
+        api.patch("sale", "{\"status\": \"" + shown + "\"}");
+        open("write", "campaigns/sale");
+        WebElement button = control("#pause");
+
+        whileThePageIsOld(() -> {
+            api.patch("sale", "{\"daily_budget\": 7}");
+            button.click();
+            awaitText("#outcome", said);
+        });
+
+        assertThat(stored()).isEqualTo("7.00 " + wanted);
+    }
+
+    @Test
+    void aSaveThatFailsAfterTheUserHasMovedOnIsReportedUntilDismissed() {
+        open("write", "campaigns/sale");
+        var movedOn = new CompletableFuture<Boolean>();
+        api.shardOf("sale").beforeSubmit = _ -> {
+            movedOn.join();
+            throw new UnavailableException("there is no majority");
+        };
+        try {
+            typeBudget("10" + Keys.ENTER);
+            control("#nav-campaigns").click();
+            awaitText("main h1", "Campaigns");
+        } finally {
+            movedOn.complete(true);
+        }
+
+        awaitText("#notices", "sale: It may not have been saved: there is no majority");
+        control("#nav-fleet").click();
+        awaitText("main h1", "Fleet");
+        control("#notices button").click();
+        wait.until(_ -> !text("body").contains("saved"));
+    }
+
+    @Test
+    void aNodeThatRefusedIsAskedAgainWhileAnotherHangs(@TempDir Path dir) throws IOException {
+        try (var nodes = new TestPair(dir)) {
+            nodes.first.put(campaign("sale"));
+            browser.get(nodes.first.uri("/#token=" + TestApi.token("write")).toString());
+            awaitText("main h1", "Fleet");
+            browser.get(nodes.first.uri("/#/campaigns/sale").toString());
+            WebElement pause = control("#pause");
+            nodes.second.awake = new CompletableFuture<>();
+            nodes.cutOffFirst();
+            pause.click();
+            awaitText("#outcome", "Not confirmed yet");
+
+            nodes.first.shardOf("sale").beforeSubmit = _ -> {};
+
+            awaitText("#outcome", "Paused.");
+            assertThat(nodes.first.get("/v1/campaigns/sale").text("status")).isEqualTo("paused");
+        }
+    }
+
+    @Test
+    void aClickThatIsHeldUpDoesNotUndoLaterOnes() {
+        api.patch("sale", "{\"status\": \"paused\"}");
+        open("write", "campaigns/sale");
+        WebElement resume = control("#pause");
+        MemoryShard shard = api.shardOf("sale");
+        var held = new CompletableFuture<Boolean>();
+        var awake = new CompletableFuture<Boolean>();
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            held.complete(true);
+            awake.join();
+        };
+        try {
+            resume.click();
+            held.join();
+            browser.navigate().refresh();
+            control("#pause").click();
+            awaitText("#outcome", "Resumed.");
+            control("#pause").click();
+            awaitText("#outcome", "Paused.");
+        } finally {
+            awake.complete(true);
+        }
+
+        wait.until(_ -> shard.held.isEmpty());
+        assertThat(stored()).isEqualTo("100.00 paused");
+    }
+
+    @Test
+    void aConfirmationGoesOnceItIsNoLongerTrue() {
+        fleet.match("sale", 50, 0);
+        open("write", "campaigns/sale");
+        awaitText(".verdict", "It is bidding.");
+        control("#pause").click();
+        awaitText("#outcome", "Paused.");
+        assertThat(text("main")).doesNotContain("It is bidding.");
+        api.patch("sale", "{\"status\": \"active\"}");
+        awaitText("#pause", "Pause");
+        assertThat(text("main")).doesNotContain("Paused.");
+
+        typeBudget("40" + Keys.ENTER);
         awaitText("#outcome", "The budget is saved.");
-        assertThat(stored()).isEqualTo("200.00 active");
+        typeBudget("41");
+        assertThat(text("main")).doesNotContain("saved");
+    }
+
+    @Test
+    void theMoneyAddsUpUnderATotalBudget() {
+        api.patch("sale", "{\"total_budget\": 30}");
+        open("read", "campaigns/sale");
+        awaitText(".money", "Free\n$30.00\nBeyond its total budget\n$70.00");
+    }
+
+    @Test
+    void aDoubleClickTurnsOnePageAndArchivedBudgetsAreNotAddedUp() {
+        api.bulk("POST", "", TestApi.lines(IntStream.range(0, 61).mapToObj(i -> campaign("c" + i))));
+        api.patch("sale", "{\"status\": \"archived\"}");
+        open("read", "campaigns");
+        awaitText("main", "1 to 50 of 62");
+        assertThat(text("main")).contains("Daily budgets\n$6,100.00");
+
+        browser.executeScript("""
+                const next = [...document.querySelectorAll("button")].find((each) => each.textContent === "Next");
+                next.click();
+                next.click();""");
+
+        awaitText("main", "51 to 62 of 62");
+    }
+
+    @Test
+    void anAddressThatIsNoIdSaysSo() {
+        open("read", "campaigns/100%");
+        awaitText("#trouble", "There is no campaign with the id '100%'");
     }
 
     @Test
@@ -304,7 +456,18 @@ class ConsoleTest {
     private void open(String role, String page) {
         browser.get(api.uri("/#token=" + TestApi.token(role)).toString());
         awaitText("main h1", "Fleet");
-        browser.get(api.uri("/#/" + page).toString());
+        browser.get(api.uri("/#/") + page);
+    }
+
+    /** The page's reads get no answer meanwhile. */
+    private void whileThePageIsOld(Runnable steps) {
+        var reads = new CompletableFuture<Boolean>();
+        api.shardOf("sale").beforeCatchUp = reads::join;
+        try {
+            steps.run();
+        } finally {
+            reads.complete(true);
+        }
     }
 
     private String stored() {

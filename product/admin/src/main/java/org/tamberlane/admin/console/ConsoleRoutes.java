@@ -7,7 +7,7 @@ import org.tamberlane.admin.http.Route;
 /** The web console's files. They hold no data: the page signs in, and calls the admin API like any other client. */
 public final class ConsoleRoutes {
     private static final List<String> SCRIPTS =
-            List.of("main", "api", "dom", "format", "charts", "fleet", "campaigns", "campaign", "controls");
+            List.of("main", "api", "dom", "format", "charts", "fleet", "campaigns", "campaign", "controls", "notices");
 
     private ConsoleRoutes() {}
 

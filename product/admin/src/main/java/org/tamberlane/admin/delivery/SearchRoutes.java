@@ -112,6 +112,9 @@ public record SearchRoutes(Shards shards) {
                         })
                 .put("others", others)
                 .put("budget", sum(found, Row::budgetNanoUsd))
+                .put(
+                        "archived_budget",
+                        sum(found, row -> row.terms().status() == Campaign.Status.ARCHIVED ? row.budgetNanoUsd() : 0))
                 .put("charged", sum(found, Row::chargedNanoUsd))
                 .put("held", sum(found, Row::heldNanoUsd));
         ArrayNode page = json.putArray("campaigns");

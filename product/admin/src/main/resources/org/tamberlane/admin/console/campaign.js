@@ -10,7 +10,7 @@ export function campaignPage(root, id) {
   const path = `campaigns/${encodeURIComponent(id)}`;
   const heading = el("div.stack");
   const body = el("div.stack");
-  const controls = campaignControls(path, show);
+  const controls = campaignControls(id, path, show);
   /** @type {any} */
   let campaign;
   let zoneRules = "";
@@ -19,6 +19,9 @@ export function campaignPage(root, id) {
   function show(fresh) {
     if (campaign && fresh.version < campaign.version) {
       return;
+    }
+    if (campaign && fresh.status !== campaign.status) {
+      for (const outdated of body.querySelectorAll(".verdict")) outdated.remove();
     }
     campaign = fresh;
     controls.follow(campaign);
@@ -44,12 +47,16 @@ export function campaignPage(root, id) {
     const [fresh, money, funnel] = await Promise.all([call(path), call(`${path}/money`), call(`${path}/funnel`)]);
     zoneRules = funnel.time_zone_edition ? ` (rules of ${funnel.time_zone_edition})` : "";
     show(fresh);
+    if (fresh.status !== campaign.status) {
+      // These were read before the user's own edit.
+      return;
+    }
     fill(
       body,
       ...verdict(funnel),
       ...(funnel.shortfall ? [el("p.banner.amber.shortfall", funnel.shortfall.detail)] : []),
       ...funnel.warnings.map((/** @type {any} */ warning) => el("p.banner.violet.warning", warning.detail)),
-      el("div.split", spendCard(money, campaign), moneyCard(money)),
+      el("div.split", spendCard(money, campaign), moneyCard(money, campaign)),
       funnelCard(funnel, campaign.time_zone),
     );
   }
@@ -86,18 +93,29 @@ function spendCard(money, campaign) {
   );
 }
 
-/** @type {(money: any) => HTMLElement} */
-function moneyCard(money) {
+/** Less than this is rounding. */
+const LEAST_DOLLARS = 0.00005;
+
+/** @type {(money: any, campaign: any) => HTMLElement} */
+function moneyCard(money, campaign) {
   const parts = [
     ["Charged", money.charged, "amber"],
     ["Awaiting outcome", money.awaiting_outcome, "violet"],
     ...Object.entries(money.leased).map(([region, amount]) => [`Leased to ${region}`, amount, "blue"]),
     ["Free", money.free, "grey"],
   ].map(([label, amount, tone]) => ({ label, value: Number(amount), tone }));
-  const all = bar(
-    parts,
-    parts.reduce((sum, part) => sum + part.value, 0),
-  );
+  const sum = () => parts.reduce((all, part) => all + part.value, 0);
+  const totalLeft = Number(campaign.total_budget ?? Infinity) - Number(money.charged_all_days) + Number(money.charged);
+  for (const [label, most] of [
+    ["Beyond its total budget", Number(money.budget) - totalLeft],
+    ["Written off, or held for another day", Infinity],
+  ]) {
+    const value = Math.min(most, Number(money.budget) - sum());
+    if (value >= LEAST_DOLLARS) {
+      parts.push({ label, value, tone: "bad" });
+    }
+  }
+  const all = bar(parts, sum());
   all.classList.add("tall");
   return el(
     "section.card.money",

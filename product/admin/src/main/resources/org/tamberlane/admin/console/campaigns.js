@@ -33,11 +33,16 @@ export function campaignsPage(root, report) {
   async function refresh() {
     const mine = ++latest;
     const result = await call(`campaign-search?${new URLSearchParams(query)}`);
-    if (mine === latest) {
+    const lastPage = Math.max(1, Math.ceil(result.found / PAGE_ROWS));
+    if (mine === latest && query.page > lastPage) {
+      query.page = lastPage;
+      await refresh();
+    } else if (mine === latest) {
+      const archived = query.status === "archived" ? 0 : Number(result.archived_budget ?? 0);
       fill(
         totals,
         el("div.card", figure("Campaigns", count(result.found))),
-        el("div.card", figure("Daily budgets", dollars(result.budget))),
+        el("div.card", figure("Daily budgets", dollars(Number(result.budget) - archived))),
         el("div.card", figure("Charged today", dollars(result.charged))),
         el("div.card", figure("Held", dollars(result.held))),
       );
@@ -68,19 +73,21 @@ export function campaignsPage(root, report) {
 
   /** @type {(found: number) => void} */
   function showPager(found) {
-    const last = Math.min(found, query.page * PAGE_ROWS);
+    // The page on screen, so that a second click asks for the same one.
+    const page = query.page;
+    const last = Math.min(found, page * PAGE_ROWS);
     /** @type {(text: string, step: number, disabled: boolean) => HTMLElement} */
     const turn = (text, step, disabled) =>
-      Object.assign(el("button", text), { disabled, onclick: () => ask({ page: query.page + step }) });
+      Object.assign(el("button", text), { disabled, onclick: () => ask({ page: page + step }) });
     fill(
       pager,
       el(
         "span.muted",
         found === 0
           ? "No campaign matches."
-          : `${count((query.page - 1) * PAGE_ROWS + 1)} to ${count(last)} of ${count(found)}`,
+          : `${count((page - 1) * PAGE_ROWS + 1)} to ${count(last)} of ${count(found)}`,
       ),
-      el("div.row", turn("Previous", -1, query.page === 1), turn("Next", 1, last >= found)),
+      el("div.row", turn("Previous", -1, page === 1), turn("Next", 1, last >= found)),
     );
   }
 

@@ -2,17 +2,20 @@
 import { call, Refusal } from "./api.js";
 import { el, set } from "./dom.js";
 import { dollars } from "./format.js";
+import { notice } from "./notices.js";
 
-/** After Pause becomes Resume or back, a click that was meant for the old label does nothing. */
+/** After the status changes, a click that was meant for the old one does nothing. */
 const RELABELLED_MILLIS = 1000;
 
 /** An edit that has had no answer for this long is reported as not in force. */
 const UNCONFIRMED_MILLIS = 2500;
-/** How often a budget is sent while other fields keep changing under it. */
+/** How often an edit is sent while other fields keep changing under it. */
 const ATTEMPTS = 3;
 
-/** @type {(path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
-export function campaignControls(path, show) {
+const MADE = { active: "resumed", paused: "paused", archived: "archived" };
+
+/** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
+export function campaignControls(id, path, show) {
   const outcome = set(el("p"), { id: "outcome", role: "status", hidden: "" });
   const pause = set(el("button"), { id: "pause" });
   const save = set(el("button.primary", "Save"), { id: "save" });
@@ -21,10 +24,14 @@ export function campaignControls(path, show) {
   const element = set(el("div.row", form, pause), { hidden: "" });
   /** @type {any} */
   let campaign;
+  /** The budget that was last written into the field. Under the cursor it may be out of date. */
+  let shown = "";
   /** The budget that the user set out to replace; null while the field just follows the campaign. @type {string | null} */
   let replacing = null;
   /** A budget that was sent from here and may have been saved. @type {number | null} */
   let unconfirmed = null;
+  /** The field that a green confirmation on screen is about. @type {string | null} */
+  let confirmed = null;
   let sending = false;
   let relabelling = 0;
 
@@ -32,19 +39,21 @@ export function campaignControls(path, show) {
 
   /** @type {(fresh: any) => void} */
   function follow(fresh) {
-    const label = fresh.status === "active" ? "Pause" : "Resume";
-    if (campaign && label !== pause.textContent) {
+    if (campaign && fresh.status !== campaign.status) {
       clearTimeout(relabelling);
       relabelling = setTimeout(() => {
         relabelling = 0;
         update();
       }, RELABELLED_MILLIS);
     }
+    if (confirmed && fresh[confirmed] !== campaign[confirmed]) {
+      withdraw();
+    }
     if (!sending && hasCursor() && campaign && fresh.daily_budget !== campaign.daily_budget) {
       say("amber", `The budget has just been changed to ${dollars(fresh.daily_budget)}.`);
     }
     campaign = fresh;
-    pause.textContent = label;
+    pause.textContent = fresh.status === "active" ? "Pause" : "Resume";
     update();
   }
 
@@ -52,15 +61,29 @@ export function campaignControls(path, show) {
     element.hidden = false;
     // New text under the cursor would give the user's next keys another meaning.
     if (replacing === null && !hasCursor()) {
-      budget.value = campaign.daily_budget;
+      shown = campaign.daily_budget;
+      budget.value = shown;
     }
     budget.readOnly = sending;
     save.disabled = sending || replacing === null;
     pause.disabled = sending || relabelling !== 0;
   }
 
-  /** @type {(tone: string, text: string) => void} */
-  const say = (tone, text) => Object.assign(outcome, { className: `banner ${tone}`, textContent: text, hidden: false });
+  const sayElsewhere = notice(id);
+
+  /** @type {(tone: string, text: string, confirming?: string) => void} */
+  function say(tone, text, confirming) {
+    confirmed = confirming ?? null;
+    Object.assign(outcome, { className: `banner ${tone}`, textContent: text, hidden: false });
+    if (!outcome.isConnected) {
+      sayElsewhere(tone, text);
+    }
+  }
+
+  function withdraw() {
+    confirmed = null;
+    outcome.hidden = true;
+  }
 
   /** @type {(fields: object) => Promise<void>} */
   const patch = async (fields) => show(await call(path, { method: "PATCH", body: JSON.stringify(fields) }));
@@ -68,13 +91,16 @@ export function campaignControls(path, show) {
   /** @type {(error: Error) => boolean} */
   const isRefused = (error) => error instanceof Refusal && error.status < 500;
 
-  /** @type {(edit: () => Promise<void>) => Promise<void>} */
-  async function send(edit) {
+  /** `meanwhile` is what may be so until the edit is confirmed. @type {(edit: () => Promise<void>, meanwhile: string) => Promise<void>} */
+  async function send(edit, meanwhile) {
+    // Closing the tab would give the edit up, with nowhere to say so.
+    const askFirst = (/** @type {Event} */ event) => event.preventDefault();
+    addEventListener("beforeunload", askFirst);
     sending = true;
     say("blue", "Saving…");
     update();
     const warning = setTimeout(
-      () => say("bad", "Not confirmed yet, so the campaign may be bidding as before. Still trying…"),
+      () => say("bad", `Not confirmed yet, so the campaign may ${meanwhile}. Still trying…`),
       UNCONFIRMED_MILLIS,
     );
     try {
@@ -83,6 +109,7 @@ export function campaignControls(path, show) {
       say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`);
     }
     clearTimeout(warning);
+    removeEventListener("beforeunload", askFirst);
     sending = false;
     update();
   }
@@ -101,7 +128,7 @@ export function campaignControls(path, show) {
       }
       try {
         await patch({ daily_budget: wanted, version: campaign.version });
-        say("green", "The budget is saved.");
+        say("green", "The budget is saved.", "daily_budget");
         break;
       } catch (error) {
         unconfirmed = isRefused(error) ? unconfirmed : Number(wanted);
@@ -117,22 +144,45 @@ export function campaignControls(path, show) {
     unconfirmed = null;
   }
 
+  /** Only another status stands in its way. A pause that has met another edit is not kept waiting by more. */
+  async function saveStatus(/** @type {"active" | "paused"} */ wanted) {
+    const seen = campaign.status;
+    for (let attempt = 1, version = campaign.version; ; attempt++) {
+      try {
+        await patch({ status: wanted, version });
+        say("green", wanted === "paused" ? "Paused." : "Resumed.", "status");
+        return;
+      } catch (error) {
+        if (error.status !== 412 || attempt === ATTEMPTS) {
+          throw error;
+        }
+        const status = error.problem.current_status ?? (await call(path)).status;
+        if (status !== seen) {
+          say("bad", `Not saved: someone else has ${MADE[status]} this campaign.`);
+          return;
+        }
+        version = wanted === "paused" ? undefined : error.problem.current_version;
+      }
+    }
+  }
+
   budget.oninput = () => {
-    replacing ??= campaign.daily_budget;
+    replacing ??= shown;
+    if (confirmed === "daily_budget") {
+      withdraw();
+    }
     update();
   };
   budget.onblur = update;
   form.onsubmit = (event) => {
     event.preventDefault();
     if (!save.disabled) {
-      send(saveBudget);
+      send(saveBudget, "be bidding as before");
     }
   };
   pause.onclick = () =>
-    send(async () => {
-      const pausing = campaign.status === "active";
-      await patch({ status: pausing ? "paused" : "active" });
-      say("green", pausing ? "Paused." : "Resumed.");
-    });
+    campaign.status === "active"
+      ? send(() => saveStatus("paused"), "be bidding as before")
+      : send(() => saveStatus("active"), `still be ${campaign.status}`);
   return { element, outcome, follow };
 }

@@ -26,7 +26,7 @@ const troubles = new Map();
 
 function show() {
   if (location.hash.startsWith("#token=")) {
-    signIn(decodeURIComponent(location.hash.slice("#token=".length)));
+    signIn(decoded(location.hash.slice("#token=".length)));
     history.replaceState(null, "", "#/");
   }
   visit++;
@@ -43,13 +43,12 @@ function show() {
   const inCampaigns = section === "campaigns";
   document.getElementById("nav-fleet").ariaCurrent = inCampaigns ? null : "page";
   document.getElementById("nav-campaigns").ariaCurrent = inCampaigns ? "page" : null;
-  const page = !inCampaigns
-    ? fleetPage(main)
-    : id
-      ? campaignPage(main, decodeURIComponent(id))
-      : campaignsPage(main, report);
+  const page = !inCampaigns ? fleetPage(main) : id ? campaignPage(main, decoded(id)) : campaignsPage(main, report);
   page.refreshes.forEach(keepFresh);
 }
+
+/** A percent sign that starts no escape stands for itself. @type {(text: string) => string} */
+const decoded = (text) => new URLSearchParams(`text=${text.replace(/[+&]/g, encodeURIComponent)}`).get("text");
 
 /** @type {(refresh: Refresh) => Promise<void>} */
 async function keepFresh(refresh) {
@@ -71,8 +70,9 @@ async function keepFresh(refresh) {
   const judging = setInterval(judge, 250);
   while (mine === visit) {
     if (!document.hidden) {
-      failed = !(await report(refresh.run(), refresh));
-      answeredAt = failed ? answeredAt : performance.now();
+      const error = await report(refresh.run(), refresh);
+      failed = error !== undefined;
+      answeredAt = failed && error.status !== 404 ? answeredAt : performance.now();
       judge();
     }
     await new Promise((resume) => setTimeout(resume, refresh.everyMillis));
@@ -80,7 +80,7 @@ async function keepFresh(refresh) {
   clearInterval(judging);
 }
 
-/** Resolves to whether the work succeeded. @type {(work: Promise<void>, source?: unknown) => Promise<boolean>} */
+/** Resolves to the work's failure, if any. @type {(work: Promise<void>, source?: unknown) => Promise<any>} */
 async function report(work, source = "user") {
   const mine = visit;
   const error = await work.then(
@@ -98,7 +98,7 @@ async function report(work, source = "user") {
       error && (error instanceof Refusal ? error.message : `this node does not answer (${error.message})`),
     );
   }
-  return !error;
+  return error;
 }
 
 /** @type {(source: unknown, text?: string | false) => void} */
