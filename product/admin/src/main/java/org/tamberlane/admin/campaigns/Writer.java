@@ -36,7 +36,8 @@ record Writer(Sender sender) {
                         changes.stream().map(change -> change.write(yields)).toList())
                 .withKey(key);
         long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
-        long freshMillis = FRESH_MILLIS;
+        // One that can undo no cut is not kept waiting by a slow ledger.
+        long freshMillis = harmless ? MOST_FRESH_MILLIS : FRESH_MILLIS;
         for (long startNanos = System.nanoTime(); ; Editor.checkPatience(startNanos)) {
             sender.requireWaiting(harmless);
             Result result = submit.apply(edit.with(new Freshness(seenMillis + freshMillis, yields)));
@@ -45,7 +46,7 @@ record Writer(Sender sender) {
             }
             seenMillis = late.ledgerMillis();
             long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-            freshMillis = Math.min(FRESH_MILLIS + 2 * tookMillis, MOST_FRESH_MILLIS);
+            freshMillis = Math.min(freshMillis + 2 * tookMillis, MOST_FRESH_MILLIS);
         }
     }
 }
