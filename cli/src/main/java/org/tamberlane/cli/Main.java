@@ -3,7 +3,9 @@ package org.tamberlane.cli;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Build;
 import org.tamberlane.command.Durations;
 import org.tamberlane.command.Subcommand;
@@ -30,6 +32,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // Names of files, logs and reports are the same on every machine.
+        Locale.setDefault(Locale.ROOT);
         System.exit(commandLine(args).execute(args));
     }
 
@@ -49,8 +53,24 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(100)
+                .setExecutionStrategy(Main::execute)
                 .setParameterExceptionHandler(Main::reportUsage)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static int execute(ParseResult parsed) {
+        CommandLine command = parsed.asCommandLineList().getLast();
+        if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+            return fail(command, "an argument is not text in this locale; set LC_ALL=C.UTF-8");
+        }
+        int status = new CommandLine.RunLast().execute(parsed);
+        boolean lost = command.getOut().checkError() || System.out.checkError();
+        return status == 0 && lost ? fail(command, "could not write all of the output") : status;
+    }
+
+    private static int fail(CommandLine command, @Nullable String message) {
+        command.getErr().println("tamberlane: " + message);
+        return CommandLine.ExitCode.SOFTWARE;
     }
 
     private static String nameOf(ServiceLoader.Provider<Subcommand> provider) {
@@ -101,8 +121,7 @@ public final class Main {
         if (!(failure instanceof UserError)) {
             throw failure;
         }
-        command.getErr().println("tamberlane: " + failure.getMessage());
-        return CommandLine.ExitCode.SOFTWARE;
+        return fail(command, failure.getMessage());
     }
 
     static final class Version implements CommandLine.IVersionProvider {

@@ -11,6 +11,32 @@ import picocli.CommandLine;
 
 class MainTest {
     @Test
+    void outputThatCouldNotBeWrittenIsAFailure() {
+        var closed = new PrintWriter(new StringWriter());
+        closed.close();
+        var errors = new StringWriter();
+
+        assertThat(Main.commandLine()
+                        .setOut(closed)
+                        .setErr(new PrintWriter(errors))
+                        .execute("--version"))
+                .isOne();
+        assertThat(errors.toString()).contains("could not write all of the output");
+    }
+
+    @Test
+    void anArgumentThatTheLocaleGarbledIsRefused() {
+        assertThat(run("spend --advertiser M\uFFFD\uFFFDller")).startsWith("1 ").contains("LC_ALL");
+    }
+
+    @Test
+    void anEmptyFilterIsNotTakenForNone() {
+        assertThat(run("spend --advertiser= --url http://127.0.0.1:1 --token 0123456789abcdef"))
+                .startsWith("1 ")
+                .contains("advertiser must not be empty");
+    }
+
+    @Test
     void everyCommandHasHelp() {
         List<String> commands = namesUnder(Main.commandLine()).toList();
 

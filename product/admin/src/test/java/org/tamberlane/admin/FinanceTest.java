@@ -41,6 +41,26 @@ class FinanceTest extends ApiTest {
     }
 
     @Test
+    void anAdvertiserIsFoundByTheNameThatItWasTypedWith() {
+        api.put(campaign("typed").put("advertiser", "Mu\u0308ller\u00a0AG"));
+
+        assertThat(api.get("/v1/spend?advertiser=Mu%CC%88ller%C2%A0AG").lines()).hasSize(1);
+        assertThat(api.get("/v1/campaigns?format=jsonl&advertiser=Mu%CC%88ller%C2%A0AG")
+                        .lines())
+                .hasSize(1);
+    }
+
+    @Test
+    void boundsInTheWrongOrderAreRefusedAndNotTakenForNoWins() {
+        for (String time : List.of("", "T00:00:00Z")) {
+            assertThat(api.get("/v1/wins?from=2027-01-05" + time + "&to=2027-01-04" + time)
+                            .expect(400)
+                            .text("detail"))
+                    .contains("before from");
+        }
+    }
+
+    @Test
     void everyReportSumsExactlyToTheWinLog() {
         List<JsonNode> wins = api.get("/v1/wins").expect(200).lines();
         assertThat(wins)

@@ -120,7 +120,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
 
     private void list(Call call) throws IOException {
         Optional<Table.Format> format = call.format();
-        Optional<String> advertiser = call.query().text("advertiser");
+        Optional<String> advertiser = call.query().line("advertiser");
         Optional<Campaign.Status> status = call.query().choice("status", Campaign.Status.values());
         int limit = format.isPresent()
                 ? call.query().integer("limit", Integer.MAX_VALUE, Integer.MAX_VALUE)

@@ -82,6 +82,10 @@ public final class AdminClient implements AutoCloseable {
         var query = new StringJoiner("&", "?", "").setEmptyValue("");
         for (int i = 0; i < namesAndValues.length; i += 2) {
             Object value = namesAndValues[i + 1];
+            if ("".equals(value)) {
+                // As from a shell variable that was not set. The API would take it for no filter.
+                throw new UserError(namesAndValues[i] + " must not be empty");
+            }
             if (value != null) {
                 query.add(namesAndValues[i] + "=" + URLEncoder.encode(value.toString(), UTF_8));
             }

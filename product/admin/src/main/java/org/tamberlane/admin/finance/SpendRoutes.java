@@ -53,7 +53,7 @@ public record SpendRoutes(Shards shards, InstantSource clock) {
 
     private void all(Call call) throws IOException {
         Optional<DayRange> range = DayRange.of(call.query());
-        Optional<String> advertiser = call.query().text("advertiser");
+        Optional<String> advertiser = call.query().line("advertiser");
         Optional<SpendGroups.By> by = call.query().choice("group_by", SpendGroups.By.values());
         shards.catchUp();
         call.ticket().moveTo(Lane.DOWNLOAD, 0);

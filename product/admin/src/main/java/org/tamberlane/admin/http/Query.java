@@ -48,6 +48,11 @@ public final class Query {
         return Optional.ofNullable(values.get(name)).filter(value -> !value.isEmpty());
     }
 
+    /** In the form in which such a name is stored. */
+    public Optional<String> line(String name) {
+        return text(name).map(text -> new Value(TextNode.valueOf(text), name).line());
+    }
+
     public boolean flag(String name) {
         return switch (values.getOrDefault(name, "false")) {
             case "true", "1", "" -> true;

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -161,7 +162,7 @@ final class Spool {
     private Segment segment(long number) {
         long fileNumber = lastInheritedFile + number - inherited;
         return segments.computeIfAbsent(
-                number, _ -> new Segment(folder.resolve("%018d%s".formatted(fileNumber, SUFFIX)), 0));
+                number, _ -> new Segment(folder.resolve(String.format(Locale.ROOT, "%018d%s", fileNumber, SUFFIX)), 0));
     }
 
     private static byte @Nullable [] payloadAt(ByteBuffer all, int at) {

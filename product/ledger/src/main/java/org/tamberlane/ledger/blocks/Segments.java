@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -48,12 +50,23 @@ public final class Segments implements Closeable {
         this.folder = Files.createDirectories(folder);
         try (Stream<Path> files = Files.list(folder)) {
             for (String name : files.map(file -> file.getFileName().toString()).toList()) {
-                if (name.matches("\\d+\\" + suffix)) {
-                    starts.add(Long.parseLong(name.replace(suffix, "")));
+                if (name.matches("\\p{Nd}+\\" + suffix)) {
+                    long start = Long.parseLong(name.replace(suffix, ""));
+                    adopt(folder.resolve(name), path(start));
+                    starts.add(start);
                 } else if (name.matches(KEPT_FROM + "\\d+")) {
                     firstOffset = Math.max(firstOffset, Long.parseLong(name.replace(KEPT_FROM, "")));
                 }
             }
+        }
+    }
+
+    /** Earlier releases named files in their locale's digits. Of two copies of one file, the longer has all. */
+    private static void adopt(Path found, Path proper) throws IOException {
+        if (!Files.exists(proper) || Files.size(found) > Files.size(proper)) {
+            Files.move(found, proper, StandardCopyOption.ATOMIC_MOVE);
+        } else if (!found.equals(proper)) {
+            Files.delete(found);
         }
     }
 
@@ -185,7 +198,7 @@ public final class Segments implements Closeable {
     }
 
     Path path(long start) {
-        return folder.resolve("%019d%s".formatted(start, suffix));
+        return folder.resolve(String.format(Locale.ROOT, "%019d%s", start, suffix));
     }
 
     private static byte[] read(RandomAccessFile file, long position, long length) throws IOException {

@@ -12,11 +12,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 
 class BlockLogTest {
     private static final long HOUR = Duration.ofHours(1).toMillis();
@@ -34,6 +37,35 @@ class BlockLogTest {
         source.append(1, "b".getBytes(UTF_8));
         source.append(HOUR, "c".getBytes(UTF_8));
         source.append(2 * HOUR, "d".getBytes(UTF_8));
+    }
+
+    @Test
+    void filesThatAnEarlierReleaseNamedInItsLocalesDigitsOpen() throws Exception {
+        for (Path file : files("source")) {
+            var name = new StringBuilder();
+            file.getFileName()
+                    .toString()
+                    .chars()
+                    .forEach(c -> name.append((char) (Character.isDigit(c) ? c - '0' + 0x660 : c)));
+            Files.move(file, file.resolveSibling(name.toString()));
+        }
+
+        assertThat(new Segments(folder.resolve("source"), Segments.WINS).read(0))
+                .hasSize(2);
+    }
+
+    @Test
+    @ResourceLock(Resources.LOCALE)
+    void filesHaveTheSameNamesInAnyLocale() throws Exception {
+        Locale before = Locale.getDefault();
+        Locale.setDefault(Locale.of("ar", "EG"));
+        try {
+            open("arabic", NOBODY).append(0, "a".getBytes(UTF_8));
+        } finally {
+            Locale.setDefault(before);
+        }
+
+        assertThat(folder.resolve("arabic/0000000000000000000.wins")).exists();
     }
 
     @Test
