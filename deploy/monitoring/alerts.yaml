@@ -16,13 +16,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} fails its {{ $labels.check }} check; its /readyz says why."
       - alert: RegionNotBidding
-        expr: max by (region) (tamberlane_ready{check="bids"} * on (instance) tamberlane_bidder_shards_with_permit * on (instance) group_left (region) tamberlane_node_info) == 0
+        # A node that is gone has no series, so these rules start from what was there in the last hour.
+        expr: >
+          max by (region) (max_over_time(tamberlane_node_info{role="bidder"}[1h]))
+          unless max by (region) (tamberlane_ready{check="bids"} * on (instance) tamberlane_bidder_shards_with_permit * on (instance) group_left (region) tamberlane_node_info) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "No bidder in {{ $labels.region }} can bid."
       - alert: ShardNotBidding
-        expr: max by (region, shard) (tamberlane_bidder_permit * on (instance) group_left (region) tamberlane_node_info) == 0
+        expr: >
+          max by (region, shard) (max_over_time((tamberlane_bidder_permit * on (instance) group_left (region) tamberlane_node_info)[1h:15s]))
+          unless max by (region, shard) (tamberlane_bidder_permit * on (instance) group_left (region) tamberlane_node_info) > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -34,11 +39,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches the leader of shard {{ $labels.shard }} only through a follower."
       - alert: ShardWithoutLeader
-        expr: max by (shard) (tamberlane_ledger_leader) == 0
+        expr: max by (shard) (max_over_time(tamberlane_ledger_leader[1h])) unless max by (shard) (tamberlane_ledger_leader) > 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Shard {{ $labels.shard }} has no leader, so its campaigns are not bidding."
+          summary: "Shard {{ $labels.shard }} has no leader, so it commits nothing, and its campaigns have stopped bidding."
       - alert: ReplicaBehind
         expr: tamberlane_ledger_applied_index < on (shard) group_left () max by (shard) (tamberlane_ledger_committed_index offset 1m)
         for: 5m
@@ -66,7 +71,7 @@ groups:
         annotations:
           summary: "Bidders are passing over requests, because the ledger can't commit their wins fast enough."
       - alert: WinsWaitingOnDisk
-        expr: tamberlane_bidder_spool_bytes > 0
+        expr: last_over_time(tamberlane_bidder_spool_bytes[1h]) > 0
         for: 1m
         labels: {severity: page}
         annotations:

@@ -4,7 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{job="tamberlane", instance="a"}', values: 1x10 0x20}
-      - {series: 'tamberlane_node_info{instance="b", region="east"}', values: 1x30}
+      - {series: 'tamberlane_node_info{instance="b", role="bidder", region="east"}', values: 1x30}
       - {series: 'tamberlane_ready{instance="b", check="bids"}', values: 1x30}
       - {series: 'tamberlane_ready{instance="b", check="ledger"}', values: 1x10 0x20}
       - {series: 'tamberlane_bidder_shards_with_permit{instance="b"}', values: 1x10 0x20}
@@ -57,3 +57,25 @@ tests:
           - {labels: '{alertname="ExchangeGetsFewBids", exchange="silent"}', value: 1}
           - {labels: '{alertname="ExchangeBillsLate", exchange="slow"}', value: 1}
           - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}
+  # A region, and then the ledger, that go silent. Their series end, and are not zero.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_node_info{instance="b", role="bidder", region="east"}', values: 1x10 stale}
+      - {series: 'tamberlane_ready{instance="b", check="bids"}', values: 1x10 stale}
+      - {series: 'tamberlane_bidder_shards_with_permit{instance="b"}', values: 1x10 stale}
+      - {series: 'tamberlane_bidder_permit{instance="b", shard="0"}', values: 1x10 stale}
+      - {series: 'tamberlane_bidder_spool_bytes{instance="b"}', values: 0x9 99 stale}
+      - {series: 'tamberlane_node_info{instance="c", role="bidder", region="west"}', values: 1x30}
+      - {series: 'tamberlane_ready{instance="c", check="bids"}', values: 1x30}
+      - {series: 'tamberlane_bidder_shards_with_permit{instance="c"}', values: 1x30}
+      - {series: 'tamberlane_bidder_spool_bytes{instance="c"}', values: 0x5 99 0 stale}
+      - {series: 'tamberlane_ledger_leader{instance="l", shard="0"}', values: 1x20 stale}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, region, instance) (ALERTS{alertstate="firing"})
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="RegionNotBidding", region="east"}', value: 1}
+          - {labels: '{alertname="ShardNotBidding", region="east"}', value: 1}
+          - {labels: '{alertname="WinsWaitingOnDisk", instance="b"}', value: 1}
+          - {labels: '{alertname="ShardWithoutLeader"}', value: 1}
