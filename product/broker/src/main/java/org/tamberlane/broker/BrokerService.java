@@ -7,9 +7,12 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledExecutorService;
@@ -21,7 +24,9 @@ import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
+import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.BrokerConfig;
+import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.status.Reporter;
@@ -44,7 +49,7 @@ final class BrokerService implements Service {
     private final Peers ledgers;
     private final Peers bidders;
     private final Broker broker;
-    private final Map<LedgerConfig, Dialer> dialers = new HashMap<>();
+    private final Map<String, Dialer> dialersByName = new HashMap<>();
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile List<Broker.ShardStatus> status;
     private volatile int bidderLeases;
@@ -95,8 +100,8 @@ final class BrokerService implements Service {
         var fromBidders = StatusFrame.divert(
                 Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
-        dial(node.fleet().ledgers());
-        node.onReload(fleet -> dial(fleet.ledgers()));
+        dial(node.fleet());
+        node.onReload(this::dial);
         node.links().takeTurns(TURN);
         var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);
     }
@@ -130,17 +135,18 @@ final class BrokerService implements Service {
                 .register(node.metrics());
     }
 
-    /** Follows the fleet file, so that a ledger node can be replaced without restarting the brokers. */
-    private void dial(List<LedgerConfig> wanted) {
-        for (LedgerConfig known : List.copyOf(dialers.keySet())) {
-            if (!wanted.contains(known)) {
-                Optional.ofNullable(dialers.remove(known)).ifPresent(Dialer::close);
-            }
+    /** Follows the fleet file, so that a ledger node can be replaced or moved without restarting the brokers. */
+    private void dial(FleetConfig fleet) {
+        Set<String> gone = new HashSet<>(dialersByName.keySet());
+        for (LedgerConfig ledger : fleet.ledgers()) {
+            gone.remove(ledger.name());
+            Address address = fleet.route(node.self(), ledger.linkAddress());
+            dialersByName
+                    .computeIfAbsent(
+                            ledger.name(), name -> node.links().dial(address, ledgers.named(name, broker::fromLedger)))
+                    .expectAt(address);
         }
-        for (LedgerConfig ledger : wanted) {
-            dialers.computeIfAbsent(
-                    ledger, _ -> node.dial(ledger.linkAddress(), ledgers.named(ledger.name(), broker::fromLedger)));
-        }
+        gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).close());
     }
 
     private void tick() {

@@ -17,6 +17,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicaSettings;
 import org.tamberlane.consensus.storage.OriginFile;
+import org.tamberlane.escrow.message.Message;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.history.HistoryFiles;
@@ -80,8 +81,12 @@ public final class Ledger implements Service {
         replica = new Replica<>(replicaSettings(node, snapshotEveryBytes), states, onFailure);
         peers.onDisconnect(replica::doubt);
         Inbound inbound = new Inbound(
-                (peer, message) -> endpoints.get(message.shard()).receive(peer, message),
-                suspicion -> watches.get(suspicion.shard()).hear(suspicion.body()),
+                this::deliver,
+                suspicion -> {
+                    if (suspicion.shard() < watches.size()) {
+                        watches.get(suspicion.shard()).hear(suspicion.body());
+                    }
+                },
                 this::answer);
 
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
@@ -99,7 +104,7 @@ public final class Ledger implements Service {
             clocks.add(new WallClock(self.name(), () -> booksSettings(node.fleet()), shard));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
-        peers.onMessage((peer, message) -> endpoints.get(message.shard()).receive(peer, message));
+        peers.onMessage(this::deliver);
         Runnable setTurn = () -> node.links().takeTurns(leadsAny() ? LEADERS_TURN : Duration.ZERO);
         shards.forEach(shard -> shard.log().onNewLeader(setTurn));
         metrics.watch(shards, replica);
@@ -140,6 +145,13 @@ public final class Ledger implements Service {
 
     HostedShard shard(int shard) {
         return shards.get(shard);
+    }
+
+    /** A peer that has too many shards keeps its link, so that it learns their number from the first one's reply. */
+    private void deliver(String peer, Message message) {
+        if (message.shard() < endpoints.size()) {
+            endpoints.get(message.shard()).receive(peer, message);
+        }
     }
 
     private byte[] answer(PeerCall call) throws IOException, InterruptedException {

@@ -1,6 +1,8 @@
 package org.tamberlane.node;
 
-import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,7 +25,7 @@ final class ConfigWatch {
     private final List<Consumer<FleetConfig>> listeners = new CopyOnWriteArrayList<>();
     private volatile FleetConfig current;
     private volatile String refusal = "";
-    private List<String> seenVersions = List.of();
+    private List<ByteBuffer> seenContents = List.of();
 
     ConfigWatch(Path file, FleetConfig first, Role role) {
         this.file = file;
@@ -46,11 +48,11 @@ final class ConfigWatch {
 
     /** A refused file is tried at every poll, since what it lacked may be a secret that has now arrived. */
     void poll() {
-        List<String> versions = versions();
-        if (versions.equals(seenVersions) && !isRefused()) {
+        List<ByteBuffer> contents = contents();
+        if (contents.equals(seenContents) && !isRefused()) {
             return;
         }
-        seenVersions = versions;
+        seenContents = contents;
         try {
             FleetConfig next = FleetConfig.read(file);
             next.secretsOf(role).forEach(Secret::text);
@@ -88,10 +90,18 @@ final class ConfigWatch {
         }
     }
 
-    private List<String> versions() {
+    /** Dates and lengths would miss a file that is shipped with a fixed date. */
+    private List<ByteBuffer> contents() {
         return Stream.concat(Stream.of(file), current.secretsOf(role).stream().map(Secret::file))
-                .map(Path::toFile)
-                .map((File each) -> each.lastModified() + "/" + each.length())
+                .map(ConfigWatch::contentOf)
                 .toList();
+    }
+
+    private static ByteBuffer contentOf(Path file) {
+        try {
+            return ByteBuffer.wrap(Files.readAllBytes(file));
+        } catch (IOException _) {
+            return ByteBuffer.allocate(0);
+        }
     }
 }

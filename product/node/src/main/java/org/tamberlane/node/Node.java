@@ -1,14 +1,20 @@
 package org.tamberlane.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -36,6 +42,9 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     private static final int CRASH_STATUS = 70;
     private static final AtomicInteger EXIT_STATUS = new AtomicInteger();
 
+    private static final LogQueue LOG_QUEUE = new LogQueue(System.err);
+    private static final Duration LAST_LINES_LIMIT = Duration.ofSeconds(1);
+
     private final C self;
     private final ConfigWatch config;
     private final FileChannel dataDirLock;
@@ -52,6 +61,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         this.certificate = new NodeCertificate(fleet.tls(), self.role(), RaftHosts.of(fleet, List.of(self)));
         this.dataDirLock = lock(self.dataDir());
         this.links = new Links(certificate);
+        readiness.watch(links.thread());
         this.http = createServer(fleet, self.role());
         StatusPages.mount(http, readiness, metrics);
         NodeMetrics.register(metrics, self, readiness, config);
@@ -65,6 +75,9 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
      */
     public static <C extends NodeConfig> void run(
             NodeOptions options, BiFunction<FleetConfig, String, C> find, Service.Starter<C> starter) throws Exception {
+        LOG_QUEUE.start();
+        System.setErr(new PrintStream(LOG_QUEUE, true, UTF_8));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> LOG_QUEUE.awaitWritten(LAST_LINES_LIMIT), "last-lines"));
         FleetConfig fleet = options.readConfig();
         C self = find.apply(fleet, options.name());
         Node<C> node = new Node<>(options.configFile(), fleet, self);
@@ -86,7 +99,12 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     /** Ends the process at once, with no drain. For a broken invariant, after which no state can be trusted. */
     public static void crash(Throwable cause) {
         LOG.error("Stopping after an error: {}", cause.getMessage(), cause);
-        Runtime.getRuntime().halt(CRASH_STATUS);
+        halt(CRASH_STATUS);
+    }
+
+    private static void halt(int status) {
+        LOG_QUEUE.awaitWritten(LAST_LINES_LIMIT);
+        Runtime.getRuntime().halt(status);
     }
 
     /** Drains as on SIGTERM, and then ends as after a {@link #crash}. For a node whose state is sound but of no more use. */
@@ -97,10 +115,22 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
     }
 
-    /** A new folder is for this user alone, since it will hold campaigns and wins. */
+    /** It will hold campaigns and wins. So a new folder is for this user alone, and an old one is closed to others. */
     public static Path createDataDir(Path dataDir) throws IOException {
-        return Files.createDirectories(
+        Files.createDirectories(
                 dataDir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(dataDir);
+        if (mode.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+            try {
+                Files.setPosixFilePermissions(dataDir, mode);
+            } catch (FileSystemException e) {
+                throw new UserError(
+                        "data_dir: other users can open " + dataDir
+                                + ", and this one can't change that; run chmod o= on it",
+                        e);
+            }
+        }
+        return dataDir;
     }
 
     /** Takes the HTTP port, and returns it. Any sooner, a caller would wait for the node to start when it could try another. */
@@ -174,7 +204,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
         LOG.info("Stopped");
         // Without this, a JVM that was sent SIGTERM reports failure.
-        Runtime.getRuntime().halt(EXIT_STATUS.get());
+        halt(EXIT_STATUS.get());
     }
 
     private static FileChannel lock(Path dataDir) {

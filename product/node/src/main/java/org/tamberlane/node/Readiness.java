@@ -5,12 +5,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Whether a node should be sent work. {@code /readyz} needs every check to pass, and {@code /readyz/NAME} one. */
 public final class Readiness {
+    private static final long STUCK_SECONDS = 5;
+
     private final Map<String, Supplier<Optional<String>>> checksByName = new ConcurrentSkipListMap<>();
     private volatile boolean draining;
+    private volatile long beatNanos = System.nanoTime();
 
     /** Adds a check, which gives the reason if the node is not ready. Any thread may call it, so it must not block. */
     public void add(String name, Supplier<Optional<String>> whyNotReady) {
@@ -28,6 +33,11 @@ public final class Readiness {
                 .toList();
     }
 
+    /** The checks read what this thread last wrote, so none passes while it is stuck. */
+    void watch(ScheduledExecutorService thread) {
+        var _ = thread.scheduleWithFixedDelay(() -> beatNanos = System.nanoTime(), 0, 1, TimeUnit.SECONDS);
+    }
+
     void startDraining() {
         draining = true;
     }
@@ -37,6 +47,9 @@ public final class Readiness {
     }
 
     Optional<String> whyNotReady(String name) {
+        if (System.nanoTime() - beatNanos > TimeUnit.SECONDS.toNanos(STUCK_SECONDS)) {
+            return Optional.of("the thread of its links has been stuck for over " + STUCK_SECONDS + " s");
+        }
         return draining
                 ? Optional.of("draining")
                 : checksByName.getOrDefault(name, Optional::empty).get();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,17 @@ class ConfigWatchTest {
         file = TestFleet.create(dir);
         watch = new ConfigWatch(file, FleetConfig.read(file), Role.BIDDER);
         watch.onReload(heard::add);
+    }
+
+    @Test
+    void noticesASecretOfTheSameDateAndLength() throws IOException {
+        Path secret = file.resolveSibling("secrets/exchange-default");
+        for (String key : List.of(NEW_KEY, NEW_KEY.replace('0', 'x'))) {
+            Files.setLastModifiedTime(Files.writeString(secret, key), FileTime.fromMillis(1_000));
+            watch.poll();
+            assertThat(watch.current().exchanges().getFirst().keys().getFirst().matches(key))
+                    .isTrue();
+        }
     }
 
     @Test

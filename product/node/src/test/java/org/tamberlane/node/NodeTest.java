@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.command.AdminOptions;
 import org.tamberlane.node.config.BidderConfig;
@@ -31,6 +33,40 @@ class NodeTest {
     @BeforeEach
     void copyExample() throws IOException {
         file = TestFleet.create(dir);
+    }
+
+    @Test
+    void closesADataFolderThatAnEarlierReleaseLeftOpen() throws Exception {
+        Path data = Files.createDirectory(dir.resolve("data"));
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+        open().close();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
+                .isEqualTo("rwxr-x---");
+    }
+
+    @Test
+    @Timeout(60)
+    void isNotReadyWhileTheThreadOfItsLinksIsStuck() throws Exception {
+        try (Node<LedgerConfig> node = open()) {
+            node.readiness().add("notices", Optional::empty);
+            var release = new Semaphore(0);
+            node.links().thread().execute(release::acquireUninterruptibly);
+            try {
+                while (node.readiness().problems().isEmpty()) {
+                    Thread.sleep(100);
+                }
+                assertThat(node.readiness().problems())
+                        .singleElement()
+                        .asString()
+                        .contains("notices", "stuck");
+            } finally {
+                release.release();
+            }
+            while (!node.readiness().problems().isEmpty()) {
+                Thread.sleep(100);
+            }
+        }
     }
 
     @Test

@@ -26,7 +26,14 @@ public record NodeReport(
         String version) {
     /** Of a node of this build. */
     public NodeReport(String name, Role role, String region, List<String> problems, Traffic traffic) {
-        this(name, role, region, problems, traffic, Format.NEWEST, Build.VERSION);
+        this(
+                name,
+                role,
+                region,
+                problems.stream().map(StatusLimits::shortened).toList(),
+                traffic,
+                Format.NEWEST,
+                Build.VERSION);
     }
 
     public static NodeReport of(Node<?> node, Traffic traffic) {

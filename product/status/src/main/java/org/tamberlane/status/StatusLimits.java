@@ -34,6 +34,11 @@ final class StatusLimits {
         return new StatusFrame(nodes, matches);
     }
 
+    /** A report with a longer text would be dropped whole. */
+    static String shortened(String text) {
+        return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT - 3) + "...";
+    }
+
     private static boolean isPlausible(NodeReport node) {
         Traffic traffic = node.traffic();
         return NAME.matcher(node.name()).matches()

@@ -28,6 +28,18 @@ class StatusTest {
             new Reporter(() -> BROKER, new MatchCounts(2), frame -> sent.add(StatusFrame.decode(frame)));
 
     @Test
+    void aNodesOwnLongReasonIsShortenedAndItsReportKept() {
+        var unready =
+                new NodeReport("b", Role.BROKER, "east", List.of("no permit for " + "63, ".repeat(100)), Traffic.NONE);
+
+        assertThat(StatusLimits.admitted(new StatusFrame(List.of(unready), List.of()), Role.BROKER)
+                        .nodes())
+                .singleElement()
+                .satisfies(report ->
+                        assertThat(report.problems()).singleElement().asString().startsWith("no permit for 63"));
+    }
+
+    @Test
     void aBrokerPassesOnEachReportOnceAndSumsTheMatches() {
         broker.accept(
                 new StatusFrame(List.of(BIDDER), List.of(new Matches(1, 70_000, 1, 2, 3), new Matches(2, 0, 1, 1, 1))));
@@ -41,7 +53,7 @@ class StatusTest {
 
     @Test
     void aBidderCanNeitherSpeakForABrokerNorSpoilWhatItPassesOn() {
-        var longWinded = new NodeReport("b", Role.BIDDER, "east", List.of("x".repeat(1 << 20)), Traffic.NONE);
+        var longWinded = new NodeReport("b", Role.BIDDER, "east", List.of("x".repeat(1 << 20)), Traffic.NONE, 5, "1");
         var impostor = new NodeReport("another-broker", Role.BROKER, "east", List.of("down"), Traffic.NONE);
         var huge = new Matches(0, 1, Long.MAX_VALUE, 0, 0);
         var sound = new Matches(0, 1, 5, 0, 0);

@@ -35,7 +35,11 @@ public final class Answer {
     }
 
     public static Answer methodNotAllowed(String allowed) {
-        return new Answer(405, "Method Not Allowed", "Content-Length: 0\r\nAllow: " + allowed + "\r\n");
+        return new Answer(
+                405,
+                "Method Not Allowed",
+                "Content-Length: 0\r\nTamberlane-Error: the method must be " + allowed + "\r\nAllow: " + allowed
+                        + "\r\n");
     }
 
     /** The response's bytes, which must not be changed; {@code last} announces that the connection closes after it. */

@@ -125,7 +125,7 @@ final class FleetReader {
         return new LedgerConfig(
                 uniqueName("node", node),
                 regionOf(node),
-                node.get("host").host(),
+                node.get("host").urlHost(),
                 listenOf(node),
                 portOf(node, "http_port", 9001),
                 portOf(node, "link_port", 9201),

@@ -78,6 +78,15 @@ record Setting(String path, JsonNode value, Path folder) {
                 "[A-Za-z0-9._-]+|[0-9A-Fa-f.]*:[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*", "a host name or IP address with no port");
     }
 
+    /** A ledger node's host also goes in URLs, and is compared with the names in certificates. */
+    String urlHost() {
+        String host = host();
+        require(
+                URI.create("//" + new Address(host, 1)).getHost() != null && !host.endsWith("."),
+                "must be a host name with no underscore, no label that starts or ends with a dash, and no dot at its end");
+        return host;
+    }
+
     int number(int least, int most) {
         String range = "a whole number from " + least + " to " + most;
         int number = Integer.parseInt(matching("\\d{1,9}", range));

@@ -4,24 +4,31 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.Address;
 
-/** Keeps one link open to one address. Any thread may use it. */
+/** Keeps one link open to one peer. Any thread may use it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures are watched.
 public final class Dialer implements AutoCloseable {
     private static final long REDIAL_MILLIS = 200;
 
-    private final Address address;
+    private final Object addresses = new Object();
+
+    /** Each is tried in turn. The last is the latest that was asked for. */
+    private List<Address> candidates;
+
+    private int attempts;
     private final EventLoop loop;
     private final Bootstrap bootstrap;
     private volatile @Nullable Link link;
     private volatile boolean closed;
 
     Dialer(Address address, LinkListener listener, EventLoop loop, Function<LinkListener, Bootstrap> bootstrapFor) {
-        this.address = address;
+        this.candidates = List.of(address);
         this.loop = loop;
         this.bootstrap = bootstrapFor.apply(new LinkListener() {
             @Override
@@ -56,9 +63,29 @@ public final class Dialer implements AutoCloseable {
         return current != null && current.send(frame);
     }
 
+    /** The peer will be at another address after its next start. Its link stays, and both are tried when that is lost. */
+    public void expectAt(Address next) {
+        synchronized (addresses) {
+            candidates = Stream.of(candidates.getFirst(), next).distinct().toList();
+        }
+    }
+
+    private Address nextAddress() {
+        synchronized (addresses) {
+            return candidates.get(Math.floorMod(attempts++, candidates.size()));
+        }
+    }
+
+    private void answeredAt(Address address) {
+        synchronized (addresses) {
+            candidates = Stream.of(address, candidates.getLast()).distinct().toList();
+        }
+    }
+
     /** Looks the name up on another thread, so that a slow name server cannot stall the links that work. */
     void connect() {
         Thread.startVirtualThread(() -> {
+            Address address = nextAddress();
             InetSocketAddress resolved = address.resolve();
             if (isDone()) {
                 return;
@@ -70,6 +97,7 @@ public final class Dialer implements AutoCloseable {
             ChannelFuture attempt = bootstrap.connect(resolved);
             attempt.addListener(_ -> {
                 if (attempt.isSuccess()) {
+                    answeredAt(address);
                     attempt.channel().closeFuture().addListener(_ -> connectLater());
                 } else {
                     // There may be no channel to close, as when the process is out of files.

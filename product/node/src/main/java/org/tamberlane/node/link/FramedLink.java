@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -130,7 +131,8 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+            throws IOException, CertificateException {
         boolean isServer = channel.parent() != null;
         if (isServer && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             queue(new byte[0]);
@@ -139,7 +141,8 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) throws IOException {
+    protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused)
+            throws IOException, CertificateException {
         if (!open) {
             open();
         }
@@ -159,10 +162,12 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         }
     }
 
-    private void open() throws IOException {
+    private void open() throws IOException, CertificateException {
         SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
-        role = CertificateNames.roleOf((X509Certificate) session.getPeerCertificates()[0])
-                .orElseThrow();
+        var certificate = (X509Certificate) session.getPeerCertificates()[0];
+        // A resumed session has not been through the trust manager.
+        certificate.checkValidity();
+        role = CertificateNames.roleOf(certificate).orElseThrow();
         open = true;
         onAdmitted.run();
         LOG.info("Link with the {} at {} is up", role, peer());

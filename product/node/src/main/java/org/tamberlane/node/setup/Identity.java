@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -17,14 +18,20 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
@@ -45,8 +52,10 @@ record Identity(X509Certificate certificate, PrivateKey key) {
 
     static Identity newAuthority() throws IOException {
         KeyPair keys = newKeys();
-        X500Principal name = new X500Principal("CN=Tamberlane fleet authority");
+        X500Principal name = new X500Principal(
+                "CN=Tamberlane fleet authority " + UUID.randomUUID().toString().substring(0, 8));
         X509v3CertificateBuilder draft = draft(name, name, keys, AUTHORITY_LIFE)
+                .addExtension(Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(idOf(keys.getPublic())))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         return new Identity(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -64,6 +73,7 @@ record Identity(X509Certificate certificate, PrivateKey key) {
         }
         X500Principal subject = new X500Principal("CN=Tamberlane " + (role == null ? "HTTPS" : role));
         X509v3CertificateBuilder draft = draft(certificate.getSubjectX500Principal(), subject, keys, NODE_LIFE)
+                .addExtension(Extension.authorityKeyIdentifier, false, new AuthorityKeyIdentifier(keyId()))
                 .addExtension(
                         Extension.subjectAlternativeName, false, new GeneralNames(names.toArray(GeneralName[]::new)));
         return new Identity(sign(draft, key), keys.getPrivate());
@@ -91,6 +101,21 @@ record Identity(X509Certificate certificate, PrivateKey key) {
     @Override
     public String toString() {
         return certificate.getSubjectX500Principal().toString();
+    }
+
+    /** By which a client tells two authorities apart. A user's own may have any. */
+    private byte[] keyId() throws IOException {
+        byte[] stated = certificate.getExtensionValue(Extension.subjectKeyIdentifier.getId());
+        return stated == null
+                ? idOf(certificate.getPublicKey())
+                : SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(stated))
+                        .getKeyIdentifier();
+    }
+
+    private static byte[] idOf(PublicKey key) {
+        return new BcX509ExtensionUtils()
+                .createSubjectKeyIdentifier(SubjectPublicKeyInfo.getInstance(key.getEncoded()))
+                .getKeyIdentifier();
     }
 
     private static String pem(Object content) throws IOException {

@@ -51,6 +51,8 @@ class FleetConfigTest {
             us-east-ledger-2      | us-east-ledger-1            | ledgers[1].name: the node name us-east-ledger-1 is already taken by ledgers[0].name
             ledger-2.us-east      | ledger-1.us-east            | ledgers[1].http_port: the address
             us-west.example.com}  | us-west.example.com:9001}   | ledgers[2].host: must be a host name
+            ledger-2.us-east      | ledger_2.us-east            | ledgers[1].host: must be a host name with no underscore
+            us-west.example.com}  | us-west.example.com.}       | ledgers[2].host: must be a host name with no underscore
             allowance: 10ms       | allowance: 90ms             | exchanges[0].network_allowance: must be shorter
             final_losses: true    | final_losses: maybe         | exchanges[1].final_losses: must be true or false
             final_losses: true    | bid_ext: 3                  | exchanges[1].bid_ext: must be an object

@@ -82,6 +82,23 @@ class LinksTest {
     }
 
     @Test
+    void followsAPeerToItsNextAddressOnlyOnceItHasLeftTheOld() throws InterruptedException {
+        Dialer dialer = client.dial(address, atClient);
+        atClient.opened.take();
+        var next = new Address("127.0.0.2", address.port());
+        dialer.expectAt(next);
+        assertThat(dialer.isConnected()).isTrue();
+        atServer.opened.take().close();
+        atServer.opened.take();
+
+        server.close();
+        server = linksOf(tls, Role.LEDGER);
+        server.listen(next, atServer);
+
+        assertThat(atServer.opened.take().role()).isEqualTo(Role.BROKER);
+    }
+
+    @Test
     void carriesFramesWholeAndInOrderBothWays() throws InterruptedException {
         client.dial(address, atClient);
         Link link = atClient.opened.take();

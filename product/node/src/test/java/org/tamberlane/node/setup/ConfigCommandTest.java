@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.util.io.pem.PemReader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +37,26 @@ class ConfigCommandTest {
     @BeforeEach
     void copyExample() throws IOException {
         file = TestFleet.create(dir);
+    }
+
+    /** OpenSSL tries only the first authority of a name, unless key identifiers tell them apart. */
+    @Test
+    void aCertificateNamesItsAuthoritysKey() throws IOException {
+        Identity one = Identity.newAuthority();
+        Identity other = Identity.newAuthority();
+        var issued = new X509CertificateHolder(encoded(one.issue(null, List.of("localhost"))));
+
+        assertThat(one.certificate().getSubjectX500Principal())
+                .isNotEqualTo(other.certificate().getSubjectX500Principal());
+        assertThat(AuthorityKeyIdentifier.fromExtensions(issued.getExtensions()).getKeyIdentifierOctets())
+                .isEqualTo(SubjectKeyIdentifier.fromExtensions(new X509CertificateHolder(encoded(one)).getExtensions())
+                        .getKeyIdentifier());
+    }
+
+    private static byte[] encoded(Identity identity) throws IOException {
+        return new PemReader(new StringReader(identity.certificatePem()))
+                .readPemObject()
+                .getContent();
     }
 
     @Test
