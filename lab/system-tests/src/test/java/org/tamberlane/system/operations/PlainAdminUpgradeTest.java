@@ -18,7 +18,7 @@ import org.tamberlane.command.ClusterFile;
 import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
-/** A fleet of the last release that serves its admin API in clear on every address, upgraded and taken back. */
+/** A fleet of 8187283 that serves its admin API in clear on every address, upgraded and taken back. */
 class PlainAdminUpgradeTest {
     private static final String CAMPAIGN = """
             {"advertiser": "acme", "daily_budget": "50", "pacing": "asap", "bid_cpm": "2", "creatives": [{"id": "c", \
@@ -29,7 +29,7 @@ class PlainAdminUpgradeTest {
 
     @Test
     void needsTheFlagAndGoesBackWithoutIt() throws Exception {
-        Map<String, String> released = Release.last().environment();
+        Map<String, String> released = Release.of("8187283").environment();
         try (var cluster = TestCluster.up("plain-admin", released, "--regions=1", "--ledgers=1", "--rtt=0")) {
             LocalCluster nodes = cluster.nodes();
             ClusterFile.Node ledger = nodes.file().withRole("ledger").getFirst();
@@ -56,8 +56,7 @@ class PlainAdminUpgradeTest {
 
             nodes.start(ledger.name(), released);
             nodes.awaitReady(ledger.name());
-            // Through the log, since a lone node of the last release can answer a read before it has replayed all of
-            // that.
+            // Through the log, since a lone node of that release can answer a read before it has replayed it all.
             assertThat(call(nodes, "PATCH", "{\"bid_cpm\": \"3\"}")).startsWith("200");
             assertThat(call(nodes, "GET", "")).startsWith("200").contains("\"daily_budget\":\"40");
             Http.awaitBid(bidUrl(nodes), REQUEST);

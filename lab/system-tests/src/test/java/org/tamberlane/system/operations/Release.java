@@ -19,10 +19,14 @@ record Release(Path home) {
     /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */
     static Release last() throws IOException, InterruptedException {
         String named = System.getProperty("tamberlane.release");
-        Path home = Path.of(named == null ? "target/release-" + COMMIT : named).toAbsolutePath();
-        if (named == null && !Files.exists(home.resolve("cli/target/lib/.built"))) {
-            assumeTrue(shell("git cat-file -e " + COMMIT, Path.of(".")), "git's history lacks " + COMMIT);
-            String build = "git -C ../../../.. archive " + COMMIT + " | tar -x && bin/tamberlane --help >/dev/null";
+        return named == null ? of(COMMIT) : new Release(Path.of(named).toAbsolutePath());
+    }
+
+    static Release of(String commit) throws IOException, InterruptedException {
+        Path home = Path.of("target/release-" + commit).toAbsolutePath();
+        if (!Files.exists(home.resolve("cli/target/lib/.built"))) {
+            assumeTrue(shell("git cat-file -e " + commit, Path.of(".")), "git's history lacks " + commit);
+            String build = "git -C ../../../.. archive " + commit + " | tar -x && bin/tamberlane --help >/dev/null";
             assertThat(shell(build, Files.createDirectories(home))).as(build).isTrue();
         }
         return new Release(home);

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -163,7 +162,9 @@ class RollingRestartTest {
 
         Report report = Audit.run(nodes.file(), record);
         assertThat(report.violated()).as("%s", report).isFalse();
-        assertThat(report.finding(Rule.WINS_CHARGED_ONCE).verdict()).isEqualTo(Verdict.HELD);
+        assertThat(List.of(Rule.NO_LATE_BID, Rule.WITHIN_BUDGET, Rule.WINS_CHARGED_ONCE, Rule.BIDS_MATCH))
+                .as("%s", report)
+                .allMatch(rule -> report.finding(rule).verdict() == Verdict.HELD);
 
         admin.write("PATCH", "/v1/campaigns", "{\"id\": \"idle\", \"status\": \"paused\"}\n");
         TestCluster.await(
@@ -187,12 +188,6 @@ class RollingRestartTest {
         List<String> old = new ArrayList<>(
                 nodes.file().nodes().stream().map(ClusterFile.Node::name).toList());
         Collections.shuffle(old, new Random(ORDER_SEED));
-        if (from.format == Release.FORMAT) {
-            // The order of its upgrade steps. A new bidder gets no standing money from an old broker.
-            List<String> roles = List.of("ledger", "broker", "bidder");
-            old.sort(Comparator.comparingInt(
-                    name -> roles.indexOf(nodes.file().node(name).role())));
-        }
         String firstLedger =
                 old.stream().filter(name -> name.contains("ledger")).findFirst().orElseThrow();
         restart(cluster, old.removeFirst(), next);
@@ -266,8 +261,11 @@ class RollingRestartTest {
 
     private static void restart(TestCluster cluster, String name, Version version) throws Exception {
         LocalCluster nodes = cluster.nodes();
+        int logged = Files.readString(nodes.logOf(name)).length();
         nodes.stop(name);
-        assertThat(nodes.logOf(name)).content().as("%s drained", name).contains("Node - Stopped");
+        assertThat(Files.readString(nodes.logOf(name)).substring(logged))
+                .as("%s drained", name)
+                .contains("Node - Stopped");
         start(cluster, name, version);
         List<ClusterFile.Node> ledgers = nodes.file().withRole("ledger");
         assertAPauseHolds(
