@@ -47,8 +47,10 @@ class RestoreTest {
         byte[] backup = backUp();
         // Clocks that are behind the backup can give two restores the same lease ids.
         restore(backup, NOON - 1_001);
+        story.pass(Story.UNTIL_CLOSED + 5_000);
         Bid foreign = story.holder().want(5).bid();
         restore(backup, NOON - 1);
+        story.pass(Story.UNTIL_CLOSED + 5_000);
         assertThat(story.holder().want(5).bid().lease()).isEqualTo(foreign.lease());
 
         story.lose(foreign);

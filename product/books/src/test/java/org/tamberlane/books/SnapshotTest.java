@@ -101,7 +101,6 @@ class SnapshotTest {
         Bid lostBid = lostBroker.bid();
         story.put(campaign("lost", 1, null, "UTC", null, null));
         long lostSequence = story.books.state().campaign(1).listing().sequence();
-        long lostMillis = story.books.state().timeline().ledgerMillis();
         long backupWall = story.books.reports().wallMillis();
 
         story.books = read(backup);
@@ -113,7 +112,6 @@ class SnapshotTest {
         assertThat(lostBroker.renew()).isInstanceOf(Ended.class);
         assertThat(story.holder().lease).isGreaterThan(lostBroker.lease);
         assertThat(story.book().listing().revision()).isGreaterThan(lostSequence);
-        assertThat(story.books.state().timeline().ledgerMillis()).isGreaterThan(lostMillis);
         assertThat(story.books.reports().stops().everything()).isTrue();
         story.win(beforeBackup, 1);
         story.win(lostBid, 1);

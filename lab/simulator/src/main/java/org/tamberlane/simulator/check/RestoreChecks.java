@@ -9,7 +9,11 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
 import org.tamberlane.simulator.world.World;
@@ -19,12 +23,44 @@ public final class RestoreChecks implements Observer {
     private final World world;
     private final Map<String, String> campaignByBid = new HashMap<>();
 
+    private final Map<String, Long> windowEndByBid = new HashMap<>();
+
+    /** The bids whose win last reached a bidder within their window. */
+    private final Set<String> timely = new HashSet<>();
+
+    /** For each campaign, when the window of its last bid ends. */
+    private final Map<String, Long> openUntilByCampaign = new HashMap<>();
+
+    /** The same for the restored campaigns, as of the restore. The books can't know what those bids hold. */
+    private final Map<String, Long> waitUntilByCampaign = new HashMap<>();
+
     public RestoreChecks(World world) {
         this.world = world;
     }
 
+    public void restored(List<String> campaigns) {
+        campaigns.forEach(id -> waitUntilByCampaign.put(id, openUntilByCampaign.getOrDefault(id, 0L)));
+    }
+
+    @Override
+    public void took(BidderNode bidder, Notice notice) {
+        if (world.scheduler().millis()
+                <= windowEndByBid.getOrDefault(notice.bid().id(), 0L)) {
+            timely.add(notice.bid().id());
+        } else {
+            // The timely notice may have gone with a crash or a restore.
+            timely.remove(notice.bid().id());
+        }
+    }
+
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
+        long nowMillis = world.scheduler().millis();
+        if (nowMillis < waitUntilByCampaign.getOrDefault(campaign, 0L)) {
+            throw new Violation("%s bid with money that may be in bids from before the restore", campaign);
+        }
+        openUntilByCampaign.put(campaign, nowMillis + windowMillis);
+        windowEndByBid.put(bid.id(), nowMillis + windowMillis);
         if (campaignByBid.put(bid.id(), campaign) != null) {
             throw new Violation("two bids have the id %s", bid.id());
         }
@@ -34,11 +70,28 @@ public final class RestoreChecks implements Observer {
     }
 
     @Override
+    public void answered(BidderNode bidder, Notice notice, NoticeOutcome outcome) {
+        Bid bid = notice.bid();
+        ShardState state = world.shards().get(bid.shard()).books().state();
+        if (outcome == NoticeOutcome.GONE
+                && state.epochs().stream().anyMatch(epoch -> epoch.tag() == bid.epoch())
+                && state.campaignsById().containsKey(campaignByBid.get(bid.id()))) {
+            throw new Violation("the win of %s was refused, though the books have its campaign", bid.id());
+        }
+    }
+
+    @Override
     public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
         for (WinRow row : wins) {
             String bidFor = campaignByBid.get(row.bid().id());
             if (!row.campaign().equals(bidFor)) {
                 throw new Violation("%s was charged for a bid of %s", row.campaign(), bidFor);
+            }
+            boolean isFromBeforeRestore =
+                    row.bid().epoch() != books.state().timeline().terms().epoch();
+            if (isFromBeforeRestore && timely.contains(row.bid().id()) && row.timing() != WinRow.Timing.IN_WINDOW) {
+                throw new Violation(
+                        "the timely win of %s was booked as %s", row.bid().id(), row.recorded());
             }
         }
     }

@@ -22,10 +22,12 @@ import org.tamberlane.simulator.world.ShardStore;
 
 /**
  * Campaigns are made and bid for, backups are taken, and any of them is restored, several times over. Win notices come
- * whenever they like, so also to books that never knew their bids.
+ * whenever they like, so also to books that never knew their bids. The ledger may have been down for hours, and one clock
+ * may be wrong.
  */
 final class RestoreScript extends Script implements Observer {
     private static final long PATIENCE_MILLIS = 25_000;
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
     /** Every shard's backup, and the bids that had been sent in those books' own past. */
     private record Backup(long millis, List<ShardStore.Backup> shards, List<Bid> pastBids) {}
@@ -34,6 +36,7 @@ final class RestoreScript extends Script implements Observer {
     private final List<Backup> backups = new ArrayList<>();
     private final List<Bid> allBids = new ArrayList<>();
     private List<Bid> pastBids = new ArrayList<>();
+    private final long restoreWaitMillis = world.layout().settings().winWindowMillis() + 30_000;
     private int campaignsMade;
     private boolean stopped;
 
@@ -76,10 +79,16 @@ final class RestoreScript extends Script implements Observer {
     }
 
     private void trade() {
+        if (!backups.isEmpty() && dice.chance(0.3)) {
+            trace("an outage of an hour or two");
+            world.nodes().forEach(Node::crash);
+            world.skipWallTime(dice.between(HOUR_MILLIS, 2 * HOUR_MILLIS));
+            world.nodes().forEach(Node::start);
+        }
         for (int left = dice.count(1, 3); left > 0; left--) {
             String id = "campaign-" + campaignsMade++;
             operator.put(campaign(id, "3", "1000"));
-            awaitBids(Stream.concat(campaigns().stream(), Stream.of(id)).toList(), PATIENCE_MILLIS);
+            awaitBids(Stream.concat(campaigns().stream(), Stream.of(id)).toList(), restoreWaitMillis + PATIENCE_MILLIS);
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
                 backups.add(new Backup(
@@ -106,6 +115,11 @@ final class RestoreScript extends Script implements Observer {
         world.shards().forEach(shard -> shard.restore(backup.shards.get(shard.number())));
         pastBids = new ArrayList<>(backup.pastBids);
         stopped = true;
+        checks.restored(campaigns());
+        world.ledgers().forEach(node -> node.setWallError(0));
+        if (dice.chance(0.5)) {
+            dice.pick(world.ledgers()).setWallError(dice.spread(60_000, 48 * HOUR_MILLIS));
+        }
         world.nodes().forEach(Node::start);
         scheduler.runFor(dice.between(0, 5_000));
         checks.checkWinLogs();

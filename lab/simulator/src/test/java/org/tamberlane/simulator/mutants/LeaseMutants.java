@@ -151,6 +151,24 @@ final class LeaseMutants {
                                         "return true;"))
                         .in(Scenario.RESTORES),
                 new Mutant(
+                                "a restored campaign waits for its open bids",
+                                new Edit(
+                                        "books/state/Leases",
+                                        "timeline.restoreWait.holdsBack(allotment.campaign())",
+                                        "false"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a win that was open at a restore is timely",
+                                new Edit("books/state/Charges", "timeline.restoreWait.awaits(notice)", "false"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a restore ages no bid",
+                                new Edit(
+                                        "books/state/ShardState",
+                                        "leases.releaseAll();",
+                                        "leases.releaseAll(); advance(restoreMillis - backupMillis);"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
                                 "a majority can take a wrong date back",
                                 new Edit(WALL_CLOCK, "objecting.size() < majority", "true"))
                         .in(Scenario.WRONG_DATE),

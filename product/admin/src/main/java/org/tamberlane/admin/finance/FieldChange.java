@@ -21,7 +21,7 @@ record FieldChange(
     /** A creation sets every field, so it is shown only as the campaign's getting its id, and its budgets. */
     static List<FieldChange> of(String campaign, CampaignChange change) {
         List<FieldChange> fields = new ArrayList<>();
-        if (change.version() == 1) {
+        if (change.isCreation()) {
             fields.add(new FieldChange("id", null, campaign));
         }
         Budgets before = change.budgetsBefore();

@@ -14,7 +14,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * Who changed a campaign, when, and from what to what.
  *
- * @param version the campaign's version after the change; 1 for its creation
+ * @param version the campaign's version after the change
  * @param wallMillis the replicas' median wall time, which is up to about a second behind
  * @param day the first day to which it applied
  * @param budgetsBefore null for a creation, or for the oldest change that an earlier release had kept
@@ -28,6 +28,13 @@ public record CampaignChange(
         @Nullable Budgets budgetsBefore,
         Budgets budgets,
         List<Settings> others) {
+    /** Versions count from 1, and from far above this after a restore. */
+    public static final long LEAST_RESTORED_VERSION = 1L << 32;
+
+    public boolean isCreation() {
+        return budgetsBefore == null && (version == 1 || version >= LEAST_RESTORED_VERSION);
+    }
+
     public record Budgets(long dailyNanoUsd, @Nullable Long totalNanoUsd) {
         public void write(WireWriter out) {
             out.number(dailyNanoUsd).flag(totalNanoUsd != null);

@@ -125,7 +125,7 @@ final class OverdueWins {
             search = null;
         }
         if (search == null && !wanted.isEmpty()) {
-            search = new WinSearch(wanted.values(), state.overdueChanges());
+            search = new WinSearch(wanted.values(), state::recordedFromMillis, state.overdueChanges());
             wanted.clear();
             winLog.start(search);
         }

@@ -1,9 +1,11 @@
 package org.tamberlane.books.leader;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.tamberlane.books.BidKey;
 import org.tamberlane.books.RecordedWin;
@@ -25,12 +27,15 @@ public final class WinSearch {
     }
 
     private final Map<BidKey, Long> stampByBid = new HashMap<>();
+    private final Map<BidKey, Long> recordedFromByBid = new HashMap<>();
     private final Map<BidKey, RecordedWin> found = new HashMap<>();
     private final long asOf;
     private List<Finding> findings = List.of();
     private volatile boolean ended;
 
-    public WinSearch(Collection<Bid> bids, long asOf) {
+    /** @param recordedFrom a bid's stamp, or an earlier time if its row may be older than that */
+    public WinSearch(Collection<Bid> bids, ToLongFunction<Bid> recordedFrom, long asOf) {
+        bids.forEach(bid -> recordedFromByBid.put(BidKey.of(bid), recordedFrom.applyAsLong(bid)));
         bids.forEach(bid -> stampByBid.put(BidKey.of(bid), bid.stampMillis()));
         this.asOf = asOf;
     }
@@ -42,7 +47,7 @@ public final class WinSearch {
 
     /** No row of its bids was recorded before this ledger time. */
     public long earliestMillis() {
-        return stampsMillis().min().orElseThrow() - Terms.MOST_STAMP_LEAD_MILLIS;
+        return Collections.min(recordedFromByBid.values()) - Terms.MOST_STAMP_LEAD_MILLIS;
     }
 
     public void offer(WinRow row) {
@@ -54,7 +59,7 @@ public final class WinSearch {
 
     /** Ends the search of a log that has every row recorded from this ledger time on. */
     public void finish(long keptFromMillis) {
-        findings = stampByBid.entrySet().stream()
+        findings = recordedFromByBid.entrySet().stream()
                 .map(bid -> new Finding(
                         bid.getKey(),
                         asOf,

@@ -279,6 +279,13 @@ final class Accounts {
         rebalance(account, false, 0);
     }
 
+    /** Lets all that an ended lease's account holds lapse now, which deletes it. */
+    void release(int account) {
+        beforeChange(account);
+        rows.add(account, LAPSED, rows.get(account, HELD));
+        rebalance(account, false, 0);
+    }
+
     /** The place of its oldest period that has closed, or -1. */
     int firstClosed(int account, Timeline timeline) {
         int count = timeline.closesAhead() ? periods.count(account) : Math.min(1, periods.count(account));

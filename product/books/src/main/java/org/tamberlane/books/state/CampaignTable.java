@@ -85,7 +85,7 @@ final class CampaignTable {
         if (timeline.format() >= Format.RECORDS && usage().whyNoRoomFor(growth).isPresent()) {
             return new WriteOutcome(WriteOutcome.Kind.FULL, version);
         }
-        CampaignTerms terms = CampaignTerms.of(campaign, version + 1);
+        CampaignTerms terms = CampaignTerms.of(campaign, Math.max(version + 1, timeline.restoreWait.leastVersion()));
         if (book == null) {
             create(actor, terms, offer);
             return new WriteOutcome(WriteOutcome.Kind.CREATED, terms.version());
@@ -93,6 +93,7 @@ final class CampaignTable {
         if (!book.terms.advertiser().equals(terms.advertiser())) {
             return new WriteOutcome(WriteOutcome.Kind.ADVERTISER_CHANGED, version);
         }
+        timeline.restoreWait.noteLimits(book);
         update(actor, book, terms, offer);
         return new WriteOutcome(WriteOutcome.Kind.UPDATED, terms.version());
     }

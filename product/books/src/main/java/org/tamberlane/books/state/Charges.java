@@ -61,9 +61,10 @@ final class Charges {
             }
             return win;
         }
-        long covered = price <= book.uncommittedNanoUsd(day) ? price : 0;
-        book.move(day, covered, 0);
-        return RecordedWin.of(notice, day.epochDay(), covered, afterLoss ? Timing.AFTER_LOSS : Timing.AFTER_WINDOW);
+        long covered = chargeUnheld(notice, afterLoss, book, day, price) ? price : 0;
+        Timing timing =
+                covered == price && timeline.restoreWait.awaits(notice) ? Timing.IN_WINDOW : Timing.AFTER_WINDOW;
+        return RecordedWin.of(notice, day.epochDay(), covered, afterLoss ? Timing.AFTER_LOSS : timing);
     }
 
     /**
@@ -86,7 +87,7 @@ final class Charges {
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
         boolean ofItsDay = before.day() == notice.day();
-        boolean keeps = keptBefore && ofItsDay;
+        boolean keeps = keptBefore && ofItsDay && !timeline.restoreWait.hasReleased(notice);
         // The day is first charged all that the win may have, and then gets back what it does not need.
         long paid = before.chargedNanoUsd();
         if (keeps && isInTime(notice)) {
@@ -106,8 +107,7 @@ final class Charges {
         if (price > paid
                 && ofItsDay
                 && (before.uncoveredNanoUsd() == 0 || (reprices && surelyOnce))
-                && price - paid <= book.uncommittedNanoUsd(day)) {
-            book.move(day, price - paid, 0);
+                && chargeUnheld(notice, afterLoss, book, day, price - paid)) {
             paid = price;
         }
         var after = new RecordedWin(
@@ -143,6 +143,19 @@ final class Charges {
         return book.refundFinal(before.chargedNanoUsd() - charged)
                 ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
                 : before;
+    }
+
+    /** Charges money that is not held for the bid, if there is that much. */
+    private boolean chargeUnheld(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day, long nanoUsd) {
+        if (nanoUsd <= book.uncommittedNanoUsd(day)) {
+            book.move(day, nanoUsd, 0);
+            return true;
+        }
+        if (!afterLoss && timeline.restoreWait.fitsBeforeCut(notice, book, day, nanoUsd)) {
+            book.sums.chargeAboveBudget(book.row, day.row(), nanoUsd);
+            return true;
+        }
+        return false;
     }
 
     /** As {@link #correct}, before {@link Format#KEPT_FOR_CORRECTIONS}. */

@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,21 @@ final class Claimants {
             sums = sumClaims();
         }
         return sums.applyAsLong(account);
+    }
+
+    /** Those of the first so many campaigns for which the standing claims may ask money of a lease before this one. */
+    BitSet campaignsClaimedBefore(long lease, int campaigns) {
+        var claimed = new BitSet();
+        for (Claimant claimant : byTaker.values()) {
+            claimed.or(claimant.claims.otherCampaigns().get(0, campaigns));
+            for (Claim claim : claimant.claims.largest()) {
+                AccountId account = claim.account();
+                if (claim.nanoUsd() > 0 && account.brokerLease() < lease && account.campaign() < campaigns) {
+                    claimed.set(account.campaign());
+                }
+            }
+        }
+        return claimed;
     }
 
     private ToLongFunction<AccountId> sumClaims() {

@@ -65,11 +65,15 @@ final class Epochs {
         return notice.epoch() == tag;
     }
 
-    /** Whether the bid came before the last restore, on a date that some time zone could have opened by then. */
-    boolean mayHaveMissedDayOf(NoticeFields notice) {
+    /**
+     * Whether the bid came before the last restore, on a date that some time zone could have opened by then.
+     *
+     * @param wallMillis counts in place of the restore's own reading of a clock, if that was behind it
+     */
+    boolean mayHaveMissedDayOf(NoticeFields notice, long wallMillis) {
         return !restores.isEmpty()
                 && notice.epoch() != tag()
-                && notice.day() <= TimeUnit.MILLISECONDS.toDays(tag()) + 2;
+                && notice.day() <= TimeUnit.MILLISECONDS.toDays(Math.max(tag(), wallMillis)) + 2;
     }
 
     /** Oldest first. */

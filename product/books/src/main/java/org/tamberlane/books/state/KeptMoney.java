@@ -157,6 +157,11 @@ final class KeptMoney {
         }
     }
 
+    void releaseAll() {
+        periods.values().forEach(period -> period.forEach((owner, nanoUsd) -> move(owner, 0, -nanoUsd)));
+        periods.clear();
+    }
+
     /** Adds its pages to a list, and returns their count. */
     int addPagesTo(List<Page> pages) {
         pages.addAll(periods.values());

@@ -118,6 +118,15 @@ final class Leases {
         return nextId;
     }
 
+    /** Frees all that the leases hold, once they have {@link #expireAll expired}. */
+    void releaseAll() {
+        for (BrokerLease lease : byId.values()) {
+            for (int account : lease.rows().toIntArray()) {
+                accounts.release(account);
+            }
+        }
+    }
+
     void write(WireWriter out) {
         out.number(nextId).records(byId.values(), (item, lease) -> lease.write(item));
     }
@@ -211,6 +220,9 @@ final class Leases {
         int account = lease.find(allotment.campaign(), allotment.generation());
         long granted = accounts.rows.get(account, Accounts.GRANTED);
         if (account == Arena.NONE || !accounts.isCurrent(account) || allotment.grantedNanoUsd() - granted <= 0) {
+            return;
+        }
+        if (timeline.restoreWait.holdsBack(allotment.campaign())) {
             return;
         }
         long asked = Math.min(allotment.grantedNanoUsd() - granted, accounts.unmetNanoUsd(account));

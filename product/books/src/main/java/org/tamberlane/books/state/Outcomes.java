@@ -246,7 +246,8 @@ final class Outcomes {
         if (book.day(notice.day()) == null
                 && timeline.format() >= Format.DAYS_SINCE_BACKUP
                 && notice.stampMillis() >= timeline.oldestStampMillis()
-                && timeline.epochs.mayHaveMissedDayOf(notice)) {
+                && timeline.epochs.mayHaveMissedDayOf(
+                        notice, timeline.format() >= Format.RESTORE_WAITS ? timeline.wallMillis() : 0)) {
             book.beforeChange();
             return book.days.openMissed(notice.day(), book.zone(), timeline);
         }
@@ -263,6 +264,8 @@ final class Outcomes {
         if (account != Arena.NONE && !won.contains(notice) && lost.add(notice)) {
             charges.resolve(account, notice, 0);
             timeline.sources.lost(notice.source(), notice.stampMillis());
+        } else if (timeline.restoreWait.awaits(notice) && !won.contains(notice)) {
+            lost.add(notice);
         }
     }
 

@@ -301,6 +301,11 @@ public final class ShardState {
         return outcomes.recent.overdueChanges();
     }
 
+    /** What stands for a bid's stamp in a search of the win log. */
+    public long recordedFromMillis(Bid bid) {
+        return timeline.restoreWait.recordedFromMillis(bid);
+    }
+
     public boolean canRelyOn(Finding finding) {
         return outcomes.recent.completes(finding);
     }
@@ -324,6 +329,7 @@ public final class ShardState {
         timeline.advance(millis, leases.watermarks);
         leases.expireOverdue();
         claimants.forgetExpired();
+        timeline.restoreWait.review(claimants);
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
         boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
@@ -379,8 +385,13 @@ public final class ShardState {
         }
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
         switches.stopEverything();
-        // Ledger time never runs fast, so no lost entry took it further than this.
-        advance(restoreMillis - backupMillis);
+        if (timeline.format() >= Format.RESTORE_WAITS) {
+            timeline.restoreWait.begin(campaigns.all(), leases.nextId());
+            leases.releaseAll();
+            kept.releaseAll();
+        } else {
+            advance(restoreMillis - backupMillis);
+        }
         return new Result.Restored(epoch, backupMillis, restoreMillis);
     }
 }

@@ -49,6 +49,9 @@ public final class SnapshotLayout {
             state.outcomes.horizons.write(header);
             state.outcomes.known.write(header, pages);
         }
+        if (state.timeline.format() >= Format.RESTORE_WAITS) {
+            header.record(state.timeline.restoreWait, (out, part) -> part.write(out));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -107,6 +110,9 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.LASTING_WINS) {
             state.outcomes.horizons.read(header);
             state.outcomes.known.read(header, snapshot);
+        }
+        if (state.timeline.format() >= Format.RESTORE_WAITS) {
+            header.recordInto(state.timeline.restoreWait::read);
         }
         return state;
     }

@@ -105,6 +105,13 @@ final class Sums {
         rows.add(campaign, LIFETIME_HELD, heldNanoUsd);
     }
 
+    /** For a bid that was sent before a cut, and whose money a restore has released. */
+    void chargeAboveBudget(int campaign, int day, long nanoUsd) {
+        beforeChange(campaign);
+        rows.add(day, CHARGED, nanoUsd);
+        rows.add(campaign, LIFETIME_CHARGED, nanoUsd);
+    }
+
     /** The sum of a day's charged and held money may rise only within both budgets. */
     void check(int campaign, int day, long chargedNanoUsd, long heldNanoUsd) {
         if ((chargedNanoUsd + heldNanoUsd > 0 && chargedNanoUsd + heldNanoUsd > uncommittedNanoUsd(campaign, day))

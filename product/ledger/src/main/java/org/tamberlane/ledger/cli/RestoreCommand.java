@@ -30,7 +30,9 @@ public final class RestoreCommand extends FoundingCommand {
         return """
                 %s is ready to found a cluster from %s.
                 Lost: every win and edit from %s to %s. Budgets will look that much less spent.
-                Bidding will be stopped until you run: tamberlane bidding start""".formatted(
+                Bidding will be stopped until you run: tamberlane bidding start
+                Even then, the backup's campaigns get no money until the restored ledger has run for a win window and 25 s,
+                since bids from before the restore may still win.""".formatted(
                         node.name(), file, manifest.takenAt(), Instant.now().truncatedTo(ChronoUnit.MILLIS));
     }
 }

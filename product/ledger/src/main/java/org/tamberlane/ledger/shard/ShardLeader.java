@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.Forwarding;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.wins.WinFinder;
 
@@ -48,6 +51,7 @@ public final class ShardLeader {
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
     private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
     private final Semaphore alarms = new Semaphore(0);
+    private final RestoreClock restoreClock = new RestoreClock();
     private volatile boolean restoring;
     private volatile @Nullable Office office;
     private volatile boolean closed;
@@ -213,11 +217,19 @@ public final class ShardLeader {
             office = books.withBooks(now -> new Office(
                     term, new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
+            OptionalLong wallMillis = restoreClock.read(
+                    List.copyOf(wallTimeByReplica.values()),
+                    log.members().size(),
+                    System.currentTimeMillis(),
+                    System.nanoTime());
+            if (wallMillis.isEmpty()) {
+                return;
+            }
             restoring = true;
-            var _ = append(
-                            term,
-                            books.encode(List.of(new Command.Restore(
-                                    System.currentTimeMillis(), books.winLog().endOffset()))))
+            var restore =
+                    new Command.Restore(wallMillis.getAsLong(), books.winLog().endOffset());
+            // Whatever the backup's format, as the older rules lose track of open bids. Every node was stopped anyway.
+            var _ = append(term, CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))))
                     .whenComplete((_, _) -> restoring = false);
         }
     }

@@ -81,7 +81,7 @@ class WinFinderTest {
     }
 
     private List<Finding> search(Bid... bids) throws InterruptedException {
-        var search = new WinSearch(Arrays.asList(bids), 0);
+        var search = new WinSearch(Arrays.asList(bids), Bid::stampMillis, 0);
         finder.start(search);
         while (!search.hasEnded()) {
             Thread.sleep(5);

@@ -1,0 +1,191 @@
+package org.tamberlane.books.state;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.tamberlane.books.history.CampaignChange;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * Stands for the bids that were open at a restore, from {@link Format#RESTORE_WAITS} on. The backup lacks the later ones,
+ * and any of its campaigns' money may be in them. So none is granted until their window has passed, and until then
+ * their wins are paid from it as timely.
+ *
+ * <p>No wall clock tells how old those bids are. Ledger time goes on from the backup's, as after an outage, so their
+ * stamps may lie far ahead of it. Their window and their horizon count from the restore.
+ */
+final class RestoreWait {
+    /** The order is part of the format. */
+    private enum Stage {
+        NO_RESTORE,
+        /** For every campaign of the backup. */
+        WINDOW,
+        /** For the campaigns whose wins still wait at a bidder. */
+        CLAIMS,
+        OVER
+    }
+
+    /** The most that a campaign's open bids and charges can come to, on one day and in all. */
+    private record Limits(long dailyNanoUsd, long totalNanoUsd) {
+        Limits max(Limits other) {
+            return new Limits(Math.max(dailyNanoUsd, other.dailyNanoUsd), Math.max(totalNanoUsd, other.totalNanoUsd));
+        }
+    }
+
+    /** By campaign, where its budgets may have been cut below them. */
+    private final SortedMap<Integer, Limits> limitsBeforeCut = new TreeMap<>();
+
+    private final Timeline timeline;
+    private Stage stage = Stage.NO_RESTORE;
+    private int campaigns;
+    private long firstLease;
+
+    /** Bids of older stamps had lapsed by the backup. */
+    private long openFromMillis;
+
+    /** The newest stamp that the backup's own permits had. */
+    private long lastStampMillis;
+
+    private long startMillis;
+
+    /** The ledger time of the oldest such restore. */
+    private long firstStartMillis = Long.MAX_VALUE;
+
+    /** The longest that the backup or the fleet file since has had, as the lost books may have had either. */
+    private long windowMillis;
+
+    /** The campaigns that still wait after the window. */
+    private BitSet claimed = new BitSet();
+
+    RestoreWait(Timeline timeline) {
+        this.timeline = timeline;
+    }
+
+    /** @param firstNewLease that of the new epoch */
+    void begin(List<CampaignBook> books, long firstNewLease) {
+        if (!isOn()) {
+            openFromMillis = timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
+            windowMillis = 0;
+        }
+        stage = Stage.WINDOW;
+        campaigns = books.size();
+        books.stream().filter(RestoreWait::holdsMoreThanItsBudget).forEach(this::noteLimits);
+        firstLease = firstNewLease;
+        startMillis = timeline.ledgerMillis();
+        firstStartMillis = Math.min(firstStartMillis, startMillis);
+        lastStampMillis = timeline.bidStampMillis();
+        windowMillis = Math.max(windowMillis, timeline.settings().winWindowMillis());
+    }
+
+    /** Follows each step of ledger time. */
+    void review(Claimants claimants) {
+        if (stage == Stage.WINDOW) {
+            windowMillis = Math.max(windowMillis, timeline.settings().winWindowMillis());
+            if (timeline.ledgerMillis() - startMillis >= windowMillis + Timeline.GRACE_MILLIS
+                    && timeline.firstOpenPeriod() > Timeline.periodOf(lastStampMillis)) {
+                stage = Stage.CLAIMS;
+            }
+        }
+        if (stage == Stage.CLAIMS) {
+            claimed = claimants.campaignsClaimedBefore(firstLease, campaigns);
+            if (claimed.isEmpty()) {
+                stage = Stage.OVER;
+                limitsBeforeCut.clear();
+            }
+        }
+    }
+
+    boolean isOn() {
+        return stage == Stage.WINDOW || stage == Stage.CLAIMS;
+    }
+
+    boolean holdsBack(int campaign) {
+        return stage == Stage.WINDOW ? campaign < campaigns : claimed.get(campaign);
+    }
+
+    /** Whether a restore has let go of all that was held or kept for this bid. */
+    boolean hasReleased(NoticeFields bid) {
+        return stage != Stage.NO_RESTORE && bid.epoch() != timeline.epochs.tag();
+    }
+
+    /** Whether this bid may have been open at the restore, and its campaign's money is waiting for it. */
+    boolean awaits(NoticeFields bid) {
+        return hasReleased(bid) && bid.stampMillis() >= openFromMillis && holdsBack(bid.campaign());
+    }
+
+    /** Must come before an edit of the campaign, since a cut can't recall the open bids. */
+    void noteLimits(CampaignBook book) {
+        if (holdsBack(book.number())) {
+            long daily = book.recentDays().stream()
+                    .filter(day -> day.heldNanoUsd() > 0)
+                    .mapToLong(Day::committedNanoUsd)
+                    .reduce(book.terms.dailyNanoUsd(), Math::max);
+            long total = Math.max(book.terms.totalNanoUsd(), book.lifetimeCommittedNanoUsd());
+            limitsBeforeCut.merge(book.number(), new Limits(daily, total), Limits::max);
+        }
+    }
+
+    /** Whether an awaited bid may be charged this much more, though a cut has left too little in the budgets. */
+    boolean fitsBeforeCut(NoticeFields bid, CampaignBook book, Day day, long nanoUsd) {
+        Limits limits = limitsBeforeCut.get(book.number());
+        return limits != null
+                && awaits(bid)
+                && nanoUsd <= Math.max(limits.dailyNanoUsd, day.budgetNanoUsd()) - day.committedNanoUsd()
+                && nanoUsd
+                        <= Math.max(limits.totalNanoUsd, book.terms.totalNanoUsd()) - book.lifetimeCommittedNanoUsd();
+    }
+
+    private static boolean holdsMoreThanItsBudget(CampaignBook book) {
+        return book.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
+                || book.recentDays().stream().anyMatch(day -> day.committedNanoUsd() > day.budgetNanoUsd());
+    }
+
+    /** The bid's stamp, or the time of a restore if its win may have been recorded then, ahead of its stamp. */
+    long recordedFromMillis(Bid bid) {
+        return bid.epoch() == timeline.epochs.tag() ? bid.stampMillis() : Math.min(bid.stampMillis(), firstStartMillis);
+    }
+
+    /**
+     * No version that is given from now on is lower, so none names two states of a campaign. It rises by 16 a second
+     * between restores, and has few enough digits for a spreadsheet to keep.
+     */
+    long leastVersion() {
+        return stage == Stage.NO_RESTORE ? 1 : Math.max(CampaignChange.LEAST_RESTORED_VERSION, firstLease / 4);
+    }
+
+    /** The horizon may not pass this stamp. */
+    long horizonLimitMillis() {
+        return stage == Stage.WINDOW ? openFromMillis : Long.MAX_VALUE;
+    }
+
+    void write(WireWriter out) {
+        out.choice(stage).number(campaigns).number(firstLease).number(openFromMillis);
+        out.number(lastStampMillis).number(startMillis).number(windowMillis).bytes(claimed.toByteArray());
+        out.number(firstStartMillis)
+                .list(
+                        limitsBeforeCut.entrySet(),
+                        (item, each) -> item.number(each.getKey())
+                                .number(each.getValue().dailyNanoUsd)
+                                .number(each.getValue().totalNanoUsd));
+    }
+
+    void read(WireReader in) {
+        stage = in.choice(Stage.values());
+        campaigns = in.index();
+        firstLease = in.amount();
+        openFromMillis = in.amount();
+        lastStampMillis = in.amount();
+        startMillis = in.amount();
+        windowMillis = in.amount();
+        claimed = BitSet.valueOf(in.bytes());
+        firstStartMillis = in.amount();
+        for (int left = in.index(); left > 0; left--) {
+            limitsBeforeCut.put(in.index(), new Limits(in.amount(), in.amount()));
+        }
+    }
+}
