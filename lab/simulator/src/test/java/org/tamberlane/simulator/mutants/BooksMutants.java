@@ -31,7 +31,7 @@ final class BooksMutants {
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                                 "a win opens a day that the backup never had",
-                                new Edit("books/state/Outcomes", "timeline.epochs.mayHaveMissedDayOf(notice)", "false"))
+                                new Edit("books/state/Epochs", "return !restores.isEmpty()", "return false"))
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                         "late write-offs count against their day", new Edit(SUMS, "- lateWriteOffsNanoUsd(day)", "")),

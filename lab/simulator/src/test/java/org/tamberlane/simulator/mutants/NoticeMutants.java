@@ -135,7 +135,10 @@ final class NoticeMutants {
                         new Edit(OUTCOMES, "known.replace(notice, WinState.of(after, keeps, state.doubtful()));", "")),
                 new Mutant(
                         "free money pays for a late win",
-                        new Edit("books/state/Charges", "price <= book.uncommittedNanoUsd(day) ? price : 0", "0")),
+                        new Edit(
+                                "books/state/Charges",
+                                "chargeUnheld(notice, afterLoss, book, day, price) ? price : 0",
+                                "0")),
                 new Mutant(
                                 "bids keep their window when it is shortened",
                                 new Edit(
