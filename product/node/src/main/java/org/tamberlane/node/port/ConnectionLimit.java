@@ -68,6 +68,14 @@ public final class ConnectionLimit {
         return new ConnectionLimit(() -> Math.max(FEWEST_CONNECTIONS, most.getAsLong() / divisor));
     }
 
+    /**
+     * Enough that a crowd which keeps coming back does not fill the kernel's queue, where a caller with a key waits too.
+     * Few enough that each is read several times before it can lose its place.
+     */
+    int acceptsAtOnce() {
+        return Math.clamp(most.getAsLong() / 8, 16, 256);
+    }
+
     /** Counts a new connection. If every place is in use under a key, it is the one that is closed. */
     public synchronized Place admit(@Nullable SocketAddress peer, Runnable close) {
         Place place = new Place(sourceOf(peer), close);

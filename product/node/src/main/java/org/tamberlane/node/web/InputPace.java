@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +36,7 @@ final class InputPace extends ChannelDuplexHandler {
     private long creditedAtNanos = System.nanoTime();
     private long undecodedBytes;
     private @Nullable Future<?> resumption;
+    private volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
     private boolean paused;
     private boolean free;
 
@@ -56,6 +59,12 @@ final class InputPace extends ChannelDuplexHandler {
                     @Override
                     public int guess() {
                         return free ? FREE_READ_BYTES : PACED_READ_BYTES;
+                    }
+
+                    // One read a pass keeps the passes short, also before anybody is held back.
+                    @Override
+                    public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
+                        return free && super.continueReading(mayHaveMore);
                     }
                 };
             }
@@ -109,6 +118,11 @@ final class InputPace extends ChannelDuplexHandler {
         return paused;
     }
 
+    /** For the thread that answers, so that pipelined requests are paid for before they are served. */
+    void awaitResumption() {
+        resumed.join();
+    }
+
     void setFree() {
         free = true;
         if (resumption != null) {
@@ -124,6 +138,11 @@ final class InputPace extends ChannelDuplexHandler {
     private void setPaused(boolean now) {
         if (paused != now) {
             paused = now;
+            if (now) {
+                resumed = new CompletableFuture<>();
+            } else {
+                resumed.complete(true);
+            }
             allPaused.addAndGet(now ? 1 : -1);
             onChange.run();
         }

@@ -335,6 +335,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             while (answerNext(handler)) {
                 restedNanos = System.nanoTime();
+                pace.awaitResumption();
             }
         } catch (IOException e) {
             LOG.debug("A connection broke off", e);
