@@ -19,9 +19,11 @@ Waiting for the earlier appends' own answers is not enough either: after a trunc
 | Lets a new leader count itself by a flush index from before a truncation | A candidate asks for votes once its log is on disk. |
 | On a snapshot, drops the writes in its queue, and keeps a log that reaches past the snapshot even if it diverges | `SnapshotIntake` waits for the writes and cuts a divergent log. A log that agrees needs no snapshot. |
 
+The candidate's wait had no limit at first. A stand-in whose log hung then timed out round after round, and each round raised the term. It now loses after 0.3 s.
+
 Heartbeats never move a match index, and Ratis's commit infos are not sent, so neither needed a change.
 
 **Tests.** `FollowerTest` plays the leader for one real replica whose log writer is held. Its cases on entries sent again, a truncation, an ended term, the sync at a start and snapshots fail without the fix.
-The order of the name's sync and the candidate's wait have no test of their own.
+The order of the name's sync has no test of its own. [Power loss](power-loss.md) was tried on real processes.
 
 **Cost.** A start syncs the log's files once. A candidate waits for its last write. Neither was timed. No format changes, and an older leader gains from a newer follower.

@@ -101,6 +101,25 @@ class FollowerTest {
         assertThat(late.get().getResult()).isEqualTo(NOT_LEADER);
     }
 
+    /** Each new term would depose the leader that the others have found. */
+    @Test
+    void aCandidateWhoseLogHangsGivesUpAndRaisesNoMoreTerms() throws Exception {
+        restartWithStalledDisk();
+        await().atMost(PATIENCE).until(() -> {
+            var _ = b.append(1, null, -1, 10);
+            if (cluster.log(SELF).lastIndex() == 0) {
+                cluster.log(SELF).standInFor("b");
+            }
+            return cluster.log(SELF).term() > 1;
+        });
+
+        await().atMost(PATIENCE).until(() -> {
+            long term = cluster.log(SELF).term();
+            Thread.sleep(A_WHILE.multipliedBy(4));
+            return cluster.log(SELF).term() == term;
+        });
+    }
+
     @Test
     void aSnapshotReplacesALongerLogThatDivergesFromIt() throws Exception {
         assertSucceeds(b.append(1, null, -1, 10, 11, 12, 13, 14));

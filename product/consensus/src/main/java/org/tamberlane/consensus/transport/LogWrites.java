@@ -3,6 +3,7 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,10 +37,14 @@ final class LogWrites {
 
     /** Returns once all of the log is on disk. Nothing may be appended meanwhile. */
     void awaitAll() throws IOException {
-        await(() -> {
-            TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-            return answered.isDone() && (last == null || isFlushed(last.getIndex()));
-        });
+        await(this::isAllSynced);
+    }
+
+    /** Whether all of the log is on disk within this time. */
+    boolean awaitAll(Duration limit) throws IOException {
+        long startNanos = System.nanoTime();
+        await(() -> isAllSynced() || System.nanoTime() - startNanos > limit.toNanos());
+        return isAllSynced();
     }
 
     /** For what Ratis gives no notice of. */
@@ -80,6 +85,11 @@ final class LogWrites {
         synchronized (division) {
             return currentTerm() > term ? Messages.withdrawn(reply, currentTerm()) : reply;
         }
+    }
+
+    private boolean isAllSynced() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        return answered.isDone() && (last == null || isFlushed(last.getIndex()));
     }
 
     private boolean isFlushed(long index) {

@@ -36,6 +36,9 @@ import org.tamberlane.consensus.storage.ShardFolder;
 public final class ShardGuard {
     private static final int MOST_UNAPPLIED_ENTRIES = 100;
 
+    /** Less than a round, so that a candidate whose log hangs loses, and does not go on to the next term. */
+    private static final Duration LAST_WRITE = Duration.ofMillis(300);
+
     private final RaftServer.Division division;
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
@@ -259,7 +262,9 @@ public final class ShardGuard {
         }
         candidacy.ask(electionTerm, System.nanoTime());
         // A leader counts itself by the flush index, which is too high while a truncation waits.
-        writes.awaitAll();
+        if (!writes.awaitAll(LAST_WRITE)) {
+            return refusal;
+        }
         folder.syncLogNames();
         RequestVoteReplyProto reply = canvass.ask(request, peer).orElse(refusal);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;

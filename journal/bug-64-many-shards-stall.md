@@ -1,0 +1,15 @@
+# With many shards, a brief partition left nodes with no leader for minutes
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** With 32 shards, a node was ready for none of them 30 s after a partition of 2 s, and used almost no CPU.
+
+**Cause.** All shards take their appends on one thread. When an append ends a candidacy, Ratis waits there for the election thread, which waits for votes that can only come through the same thread.
+So it waited out its round, the other shards heard no leader meanwhile, and they became candidates in turn.
+
+**Fix.** An append stays on the shared thread only if its shard is a follower in that term, which also takes the sync of a new term off it. The others go to another thread, with those behind them in order.
+And a candidate's calls for votes end within 10 ms of its candidacy, so an append that races with a time-out waits no longer than that.
+
+**Test.** `FollowerTest.anAppendThatBeginsATermHoldsUpNoOtherMessage`. On real processes that shared four busy cores, five nodes of 32 shards were ready 3 to 10 s after each of eight partitions.
+
+**Cost.** A change of thread for the first appends of a term.
