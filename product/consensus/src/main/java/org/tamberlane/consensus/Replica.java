@@ -32,6 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.consensus.storage.SnapshotFiles;
@@ -210,6 +211,8 @@ public final class Replica<R> implements Closeable {
         machinesByGroup.put(folder.groupId(), machine);
         RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
         ClientId client = ClientId.randomId();
+        // Before Ratis loads the log, cuts off its damaged end, and applies what is left.
+        Optional<TermIndex> committed = folder.commitMark().read();
         server.groupManagement(GroupManagementRequest.newAdd(client, server.getId(), 0, group, false));
         RaftLog log = server.getDivision(folder.groupId()).getRaftLog();
         TermIndex lastLogged = log.getLastEntryTermIndex();
@@ -220,8 +223,15 @@ public final class Replica<R> implements Closeable {
                     GroupManagementRequest.newRemove(client, server.getId(), 1, folder.groupId(), false, false));
             throw new CorruptedFileException(folder.snapshots().toFile(), "the log does not go on from entry " + saved);
         }
-        folder.commitMark()
-                .read()
+        long reached = Math.max(
+                Math.max(saved, log.getNextIndex() - 1),
+                folder.lostMark().read().map(TermIndex::getIndex).orElse(-1L));
+        if (committed.isPresent() && committed.get().getIndex() > reached) {
+            folder.lostMark().write(committed.get());
+            Durable.sync(folder.lostMark().file());
+            folder.syncNames();
+        }
+        committed
                 .filter(mark -> mark.equals(log.getTermIndex(mark.getIndex())))
                 .ifPresent(mark -> log.updateCommitIndex(mark.getIndex(), mark.getTerm(), false));
         return machine;

@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.storage.CommitMark;
+import org.tamberlane.consensus.storage.ShardFolder;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicaTest {
@@ -184,6 +187,36 @@ class ReplicaTest {
 
         cluster.commit(10, 4);
         cluster.assertNothingLost();
+    }
+
+    @Test
+    void aLogThatHasLostCommittedEntriesCannotBeVouchedFor() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(150, 4);
+        CommitMark mark = new ShardFolder(cluster.disk("a"), 0).commitMark();
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(1, 4);
+            return mark.read().filter(entry -> entry.getIndex() >= 150).isPresent();
+        });
+        cluster.stop(ALL);
+        damage(
+                files("a", "log_.*").stream()
+                        .max(Comparator.comparingLong(file -> file.toFile().length()))
+                        .orElseThrow(),
+                1_000);
+
+        for (int starts = 0; starts < 2; starts++) {
+            cluster.start("a");
+            assertThatThrownBy(() -> cluster.log("a").vouch())
+                    .hasMessageMatching(".*(lost committed entries|no log of its own).*");
+            cluster.stop("a");
+        }
+
+        cluster.start(ALL);
+        cluster.assertNothingLost();
+        cluster.stop(ALL);
+        cluster.start("a");
+        cluster.log("a").vouch();
     }
 
     @Test

@@ -107,7 +107,11 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
     }
 
     private void backup(Call call) throws IOException {
-        Instant takenAt = Instant.now();
+        shards.forEach(HostedShard::catchUp);
+        // This node's clock may be ahead of the median, which is what the books go by.
+        Instant takenAt = Instant.ofEpochMilli(shards.stream()
+                .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
+                .reduce(System.currentTimeMillis(), Math::min));
         shards.forEach(HostedShard::catchUp);
         try {
             Backup.write(shards, takenAt, call.reply().stream("application/zip"));

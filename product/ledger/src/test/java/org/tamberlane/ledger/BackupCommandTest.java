@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -66,6 +67,18 @@ class BackupCommandTest {
         }
         assertThat(file).hasBinaryContent(served);
         assertThat(backUp(file)).isZero();
+    }
+
+    @Test
+    void aBackupOfAnotherLedgerIsNotReplaced() throws Exception {
+        Path file = Files.writeString(folder.resolve("ledger.zip"), "no backup");
+        backUp(file);
+        byte[] first = served;
+
+        served = backupOf("346d2d1");
+
+        assertThatThrownBy(() -> backUp(file)).hasMessageContaining("a backup of another ledger");
+        assertThat(file).hasBinaryContent(first);
     }
 
     private int backUp(Path file) throws Exception {

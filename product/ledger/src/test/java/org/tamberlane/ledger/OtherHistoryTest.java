@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tamberlane.ledger.backup.Backup;
 
 /** An operator's slips with {@code ledger init} and {@code ledger restore}. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -89,6 +91,17 @@ class OtherHistoryTest {
 
         assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN);
         fleet.awaitReady("a", "b");
+    }
+
+    @Test
+    void aBackupClaimsNoLaterTimeThanTheBooksHave() throws Exception {
+        Instant takenAt = Backup.verify(Path.of(backUp("backup"))).takenAt();
+
+        for (int shard = 0; shard < TestFleet.SHARDS; shard++) {
+            long booksMillis =
+                    fleet.shard("a", shard).read(books -> books.reports().wallMillis());
+            assertThat(takenAt).isBeforeOrEqualTo(Instant.ofEpochMilli(booksMillis));
+        }
     }
 
     private void create(String campaign) throws Exception {

@@ -54,6 +54,11 @@ public final class ShardFolder implements Gate.Disk {
         return new CommitMark(root.resolve("committed"));
     }
 
+    /** The furthest commit mark that a start has found the log to be short of. */
+    public CommitMark lostMark() {
+        return new CommitMark(root.resolve("lost"));
+    }
+
     public Path unfinishedSnapshot() {
         return root.resolve("snapshot.unfinished");
     }

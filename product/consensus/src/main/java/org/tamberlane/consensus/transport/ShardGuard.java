@@ -84,10 +84,15 @@ public final class ShardGuard {
         return stage == Gate.Stage.OPEN && !stateIsWhole.getAsBoolean() ? Gate.Stage.CATCHING_UP : stage;
     }
 
-    /** Takes an operator's word that this disk was not rolled back. An empty disk can't be vouched for. */
+    /** Takes an operator's word that this disk was not rolled back. An empty or cut log can't be vouched for. */
     public void vouch() throws IOException {
         if (!gate.isWitness()) {
             throw new IOException("This node has no log of its own to vouch for");
+        }
+        Optional<TermIndex> lost = folder.lostMark().read();
+        if (lost.isPresent() && lost.get().getIndex() > lastPosition().index()) {
+            throw new IOException("This node's log is damaged, and has lost committed entries after entry "
+                    + lastPosition().index() + ". Start the missing nodes, or restore a backup");
         }
         gate.learn(Floor.NONE);
         advance();

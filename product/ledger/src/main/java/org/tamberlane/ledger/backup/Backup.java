@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.apache.ratis.thirdparty.com.google.common.io.MoreFiles;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRows;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.wire.MalformedException;
@@ -103,6 +105,27 @@ public final class Backup {
             throw new UserError(file + " is not a whole backup of a ledger");
         } catch (IOException | MalformedException | IllegalArgumentException e) {
             throw new UserError(file + " can't be read as a backup: " + e, e);
+        }
+    }
+
+    /** Whether both are backups, and their ledgers do not go back to one founding. */
+    public static boolean areOfOtherLedgers(Path one, Path other) {
+        try {
+            return Collections.disjoint(epochTags(one), epochTags(other));
+        } catch (IOException | MalformedException | IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private static List<Long> epochTags(Path file) throws IOException {
+        try (ZipInputStream zip = open(file)) {
+            ZipEntry first = zip.getNextEntry();
+            if (first == null || !first.getName().endsWith(BOOKS)) {
+                throw new IOException(file + " is no backup");
+            }
+            return Books.epochsOf(new BufferedInputStream(zip, BUFFER_BYTES)).stream()
+                    .map(EpochSpan::tag)
+                    .toList();
         }
     }
 

@@ -28,7 +28,8 @@ public final class BackupCommand extends AdminCommand {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "Where to save it. A file already there is replaced only on success.")
+            description =
+                    "Where to save it. A file already there is replaced only on success, and never if it is another ledger's backup.")
     private Path file;
 
     @Override
@@ -61,6 +62,10 @@ public final class BackupCommand extends AdminCommand {
                 body.transferTo(out);
             }
             Manifest manifest = Backup.verify(unfinished);
+            if (Backup.areOfOtherLedgers(file, unfinished)) {
+                throw new UserError(file + " is a backup of another ledger, or of this one before it was founded anew,"
+                        + " so it was not replaced. Move it away, or name another file");
+            }
             Durable.sync(unfinished);
             Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
             Durable.sync(file.toAbsolutePath().resolveSibling("."));
