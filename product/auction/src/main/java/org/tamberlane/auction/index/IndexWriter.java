@@ -3,7 +3,6 @@ package org.tamberlane.auction.index;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.campaign.Money;
@@ -33,8 +32,7 @@ public final class IndexWriter {
     private static final int FEW_UNSIFTED = 32;
 
     private final SlotTable table = new SlotTable();
-    private final Clauses scratch = new Clauses();
-    private final AdTexts texts = new AdTexts(scratch);
+    private final RowWriter rows = new RowWriter();
     private final Anchors anchors = new Anchors();
 
     /** The heaviest first. */
@@ -46,12 +44,16 @@ public final class IndexWriter {
 
     /** Adds or replaces a campaign. Its bids will name this revision. */
     public void put(int slot, long revision, Offer offer) {
+        put(slot, offer, rows.write(offer, revision));
+    }
+
+    /** The same, with a row that has been written for this offer, at any price. */
+    public void put(int slot, Offer offer, RowWriter written) {
         if (slot < 0 || slot > MAX_SLOT) {
             throw new IllegalArgumentException("slot " + slot + " is not between 0 and " + MAX_SLOT);
         }
         long price = microUsd(offer.bidCpm().nanoUsd());
-        CampaignRules.write(offer, revision, scratch);
-        texts.write(offer);
+        Clauses scratch = written.row;
         table.setRow(slot, scratch.words(), 0, scratch.size());
         anchors.read(scratch.words(), 0);
         table.anchorCounts[slot] = anchors.count();

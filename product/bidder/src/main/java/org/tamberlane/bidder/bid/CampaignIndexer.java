@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
+import org.tamberlane.auction.index.RowWriter;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -25,6 +26,8 @@ import org.tamberlane.escrow.wallet.Wallet;
 public final class CampaignIndexer {
     private record Pending(int shard, Definition definition) {}
 
+    private record Written(Offer offer, RowWriter row) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(CampaignIndexer.class);
 
     /** Edits this far apart are not of one bulk edit. */
@@ -33,7 +36,7 @@ public final class CampaignIndexer {
     /** Edits that never end are tidied this often. */
     private static final long MOST_UNTIDY_NANOS = 10_000_000_000L;
 
-    /** So long a run of definitions keeps new prices, and smaller definitions, waiting. */
+    /** So long a run of definitions keeps new prices waiting. */
     private static final long RUN_NANOS = 20_000_000;
 
     /** Before any request comes, a longer run spares filing the same campaigns again and again. */
@@ -44,6 +47,7 @@ public final class CampaignIndexer {
 
     private static final long REST_STEP_NANOS = 10_000_000;
 
+    /** The row of a larger definition may take seconds, so those are written on a thread of their own. */
     private static final int SMALL_BYTES = 16 << 10;
 
     private final int shards;
@@ -57,7 +61,9 @@ public final class CampaignIndexer {
     private final Object queue = new Object();
     private final SequencedMap<Integer, Pending> smallBySlot = new LinkedHashMap<>();
     private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
+    private final RowWriter largeRows = new RowWriter();
     private volatile boolean indexing;
+    private volatile boolean indexingLarge;
     private volatile boolean paced;
     private volatile long tidiedNanos = System.nanoTime();
     private volatile CampaignIndex index = CampaignIndex.EMPTY;
@@ -101,7 +107,7 @@ public final class CampaignIndexer {
 
     /** Whether every definition and price received is in the index. */
     public boolean isIndexed() {
-        return !indexing;
+        return !indexing && !indexingLarge;
     }
 
     /** Makes look-ups quicker. It also happens by itself once edits have ended. */
@@ -143,6 +149,10 @@ public final class CampaignIndexer {
                 indexing = true;
                 indexer.execute(this::indexPending);
             }
+            if (!indexingLarge && !largeBySlot.isEmpty()) {
+                indexingLarge = true;
+                indexer.execute(this::indexLarge);
+            }
         }
     }
 
@@ -159,6 +169,57 @@ public final class CampaignIndexer {
                 restUntilNanos = endNanos + REST_PER_RUN * (endNanos - startNanos);
             }
         }
+        tidyOnceQuiet();
+    }
+
+    /** One stays in the queue while its row is written, so that a newer definition can take its place. */
+    private void indexLarge() {
+        for (Pending next; (next = firstLarge()) != null; ) {
+            long startNanos = System.nanoTime();
+            int slot = slot(next.shard(), next.definition().campaign());
+            Written written = writeAhead(slot, next.definition());
+            synchronized (writer) {
+                if (takeLarge(slot, next)) {
+                    index(slot, next, written);
+                    index = writer.publish();
+                    funded.indexed(slot, next.definition().sequence());
+                }
+            }
+            LockSupport.parkNanos(paced ? REST_PER_RUN * Math.min(RUN_NANOS, System.nanoTime() - startNanos) : 0);
+        }
+        tidyOnceQuiet();
+    }
+
+    private @Nullable Pending firstLarge() {
+        synchronized (queue) {
+            indexingLarge = !largeBySlot.isEmpty();
+            return indexingLarge ? largeBySlot.firstEntry().getValue() : null;
+        }
+    }
+
+    private boolean takeLarge(int slot, Pending pending) {
+        synchronized (queue) {
+            return largeBySlot.remove(slot, pending);
+        }
+    }
+
+    /** Null if the slot's row will do, or the definition can't be read, which {@link #index} reports. */
+    private @Nullable Written writeAhead(int slot, Definition definition) {
+        try {
+            Offer outline = CampaignCodec.decodeOutline(definition.offer());
+            synchronized (writer) {
+                if (digests.has(slot, outline, definition.offer())) {
+                    return null;
+                }
+            }
+            Offer offer = CampaignCodec.decodeOffer(definition.offer());
+            return new Written(offer, largeRows.write(offer, definition.sequence()));
+        } catch (RuntimeException _) {
+            return null;
+        }
+    }
+
+    private void tidyOnceQuiet() {
         long run = finishedRuns.incrementAndGet();
         afterQuiet.execute(() -> tidyIfLatest(run));
     }
@@ -171,7 +232,7 @@ public final class CampaignIndexer {
 
     private boolean hasWork() {
         synchronized (queue) {
-            indexing = !smallBySlot.isEmpty() || !largeBySlot.isEmpty() || prices.anyChanged();
+            indexing = !smallBySlot.isEmpty() || prices.anyChanged();
             return indexing;
         }
     }
@@ -195,7 +256,7 @@ public final class CampaignIndexer {
         synchronized (writer) {
             for (Pending next; System.nanoTime() - untilNanos < 0 && (next = takePending()) != null; ) {
                 int slot = slot(next.shard(), next.definition().campaign());
-                index(slot, next);
+                index(slot, next, null);
                 slotsAndRevisions.add(slot);
                 slotsAndRevisions.add(next.definition().sequence());
             }
@@ -208,25 +269,27 @@ public final class CampaignIndexer {
 
     private @Nullable Pending takePending() {
         synchronized (queue) {
-            Map.Entry<Integer, Pending> next = (smallBySlot.isEmpty() ? largeBySlot : smallBySlot).pollFirstEntry();
+            Map.Entry<Integer, Pending> next = smallBySlot.pollFirstEntry();
             return next == null ? null : next.getValue();
         }
     }
 
     /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
-    private void index(int slot, Pending pending) {
+    private void index(int slot, Pending pending, @Nullable Written written) {
         Definition definition = pending.definition();
         try {
             Offer outline = CampaignCodec.decodeOutline(definition.offer());
             var _ = outline.zoneRules(); // Throws if this node lacks the zone.
             var price = new Money(prices.forDefinition(slot, outline.bidCpm().nanoUsd()));
-            if (digests.update(slot, outline, definition.offer())) {
+            if (!digests.update(slot, outline, definition.offer())) {
+                writer.revise(slot, definition.sequence(), outline.withBidCpm(price));
+            } else if (written != null) {
+                writer.put(slot, written.offer.withBidCpm(price), written.row);
+            } else {
                 writer.put(
                         slot,
                         definition.sequence(),
                         CampaignCodec.decodeOffer(definition.offer()).withBidCpm(price));
-            } else {
-                writer.revise(slot, definition.sequence(), outline.withBidCpm(price));
             }
         } catch (RuntimeException e) {
             LOG.error("Cannot read campaign {} of shard {}", definition.campaign(), pending.shard(), e);

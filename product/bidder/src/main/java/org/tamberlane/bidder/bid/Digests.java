@@ -24,16 +24,29 @@ final class Digests {
         }
     }
 
+    /** Whether the slot's row was made from an encoded offer that is like this one. */
+    boolean has(int slot, Offer outline, byte[] offer) {
+        return isAt(slot, digest(outline, offer));
+    }
+
     /** Notes an encoded offer's digest, and returns whether it differs from the slot's last. */
     boolean update(int slot, Offer outline, byte[] offer) {
+        byte[] digest = digest(outline, offer);
+        boolean differs = !isAt(slot, digest);
+        System.arraycopy(digest, 0, bySlot, slot * BYTES, BYTES);
+        return differs;
+    }
+
+    private byte[] digest(Offer outline, byte[] offer) {
         int details = CampaignCodec.outlineLength(offer);
         sha256.update((outline.id() + ' ' + outline.zoneName() + ' ').getBytes(UTF_8));
         sha256.update(offer, details, offer.length - details);
-        byte[] digest = sha256.digest();
+        return sha256.digest();
+    }
+
+    private boolean isAt(int slot, byte[] digest) {
         bySlot = ByteArrays.grow(bySlot, (slot + 1) * BYTES);
-        boolean differs = !Arrays.equals(digest, 0, BYTES, bySlot, slot * BYTES, (slot + 1) * BYTES);
-        System.arraycopy(digest, 0, bySlot, slot * BYTES, BYTES);
-        return differs;
+        return Arrays.equals(digest, 0, BYTES, bySlot, slot * BYTES, (slot + 1) * BYTES);
     }
 
     void forget(int slot) {

@@ -7,6 +7,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.auction.Auctioneer;
@@ -18,14 +21,41 @@ import org.tamberlane.auction.Reservation;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.wallet.Wallet;
 
 /** Each kind of edit reaches the index, whether it changes a row where it lies or makes another. */
 class CampaignIndexerTest implements Buyer {
     private static final String NOON = "2027-01-04T12:00:00Z";
 
-    private final CampaignIndexer indexer = new CampaignIndexer(1, Runnable::run);
+    private CampaignIndexer indexer = new CampaignIndexer(1, Runnable::run);
     private final List<String> asked = new ArrayList<>();
     private long revision;
+
+    @Test
+    void aLargeCampaignKeepsNoOtherWaitingAndGivesWayToItsNextDefinition() {
+        List<Runnable> threads = new CopyOnWriteArrayList<>();
+        indexer = new CampaignIndexer(1, threads::add);
+        Wallet.Listener listener = indexer.listenerFor(0);
+        byte[] large = offer(
+                "9",
+                "'targeting':{'blocked_properties':[%s]},"
+                        .formatted(IntStream.range(0, 3_000)
+                                .mapToObj("'site-%d.example'"::formatted)
+                                .collect(Collectors.joining(","))),
+                "300x250");
+
+        listener.defined(List.of(new Definition(1, 0, large), new Definition(2, 1, offer("1", "", "300x250"))));
+        threads.getFirst().run();
+        assertThat(bids()).containsExactly("2 at 1000000000");
+        assertThat(indexer.isIndexed()).isFalse();
+        threads.get(1).run();
+        assertThat(bids()).containsExactly("1 at 9000000000", "2 at 1000000000");
+
+        listener.defined(List.of(new Definition(3, 0, large), new Definition(4, 0, offer("2", "", "300x250"))));
+        List.copyOf(threads).subList(2, threads.size()).forEach(Runnable::run);
+        assertThat(bids()).containsExactly("4 at 2000000000", "2 at 1000000000");
+        assertThat(indexer.isIndexed()).isTrue();
+    }
 
     @Test
     void aNewFlightOrPriceHoldsUnderItsRevision() {
@@ -62,6 +92,10 @@ class CampaignIndexerTest implements Buyer {
 
     private List<String> bidsAfter(byte[] offer) {
         indexer.listenerFor(0).defined(List.of(new Definition(++revision, 0, offer)));
+        return bids();
+    }
+
+    private List<String> bids() {
         byte[] request = "{'id':'r','imp':[{'id':'1','banner':{'w':300,'h':250}}]}"
                 .replace('\'', '"')
                 .getBytes(UTF_8);
@@ -90,7 +124,7 @@ class CampaignIndexerTest implements Buyer {
 
     @Override
     public long[] fundedSlots() {
-        return new long[] {1};
+        return new long[] {3};
     }
 
     @Override

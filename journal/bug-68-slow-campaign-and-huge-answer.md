@@ -1,0 +1,16 @@
+# Bug 68: one valid campaign stalled every bidder's indexer, and one request wedged a thread
+
+**Found by** an independent tester, which was a model, with `auction_slow_campaign_stalls_bidders` and `auction_huge_answer_wedges_bidder`.
+
+**The campaign.** Each of a creative's category codes was resolved again for every other, and the creatives' keys were compared in the same way. Both are now linear.
+That leaves any campaign that is merely large, such as 100 banners that need an HTML parser. So the row of a definition over 16 KB is written on a second thread, outside the lock, and only filed under it.
+It stays in the queue meanwhile, so a newer definition simply replaces it.
+
+**The answer.** Nothing bounded it, and its size was guessed from the row's pool, without the billing macros or an asset that is asked for many times. The size is now summed from the templates before money is reserved, and an answer's ads get 1 MiB.
+An ad that does not fit is passed over for the next campaign. We did not cap the macros in a creative, since stored ones must still open.
+
+**Tests.** Two in `CostlyCampaignsTest`, which failed first, and `CampaignIndexerTest.aLargeCampaignKeepsNoOtherWaitingAndGivesWayToItsNextDefinition`, written with the fix.
+
+**Not done.** A bidding thread that is stuck for another reason still fails no readiness check. Large definitions wait for each other.
+
+**Cost.** A pass over a template's pieces for each bid. Each large definition is published by itself, and hashed twice.

@@ -1,0 +1,19 @@
+package org.tamberlane.auction.index;
+
+import org.tamberlane.auction.response.AdTexts;
+import org.tamberlane.auction.rules.CampaignRules;
+import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.campaign.Offer;
+
+/** Makes a campaign's row, which is the slow part of indexing it, and needs no index. Reused by one thread. */
+public final class RowWriter {
+    final Clauses row = new Clauses();
+    private final AdTexts texts = new AdTexts(row);
+
+    /** Replaces the last row. Its bids will name this revision. */
+    public RowWriter write(Offer offer, long revision) {
+        CampaignRules.write(offer, revision, row);
+        texts.write(offer);
+        return this;
+    }
+}
