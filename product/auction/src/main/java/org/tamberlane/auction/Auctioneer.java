@@ -27,6 +27,9 @@ public final class Auctioneer {
 
     private static final int BYTES_PER_WORK = 64;
 
+    /** For all the ads of one answer. */
+    private static final int MOST_AD_BYTES = 1 << 20;
+
     private final RequestReader reader = new RequestReader();
     private final BidRequest request = reader.request();
     private final Opportunity opportunity = new Opportunity(request);
@@ -38,6 +41,7 @@ public final class Auctioneer {
     private final Candidates candidates;
     private final Losers losers;
     private int bidCount;
+    private long adBytes;
 
     private boolean requestIsValid;
     private String problem = "";
@@ -82,6 +86,7 @@ public final class Auctioneer {
             throw new IllegalStateException("no valid request has been read");
         }
         bidCount = 0;
+        adBytes = 0;
         opportunity.open(exchange, wallMillis);
         NoBidReason refusal = refusalOfRequest();
         if (refusal != null) {
@@ -157,10 +162,17 @@ public final class Auctioneer {
         candidates.startImp();
         while (candidates.next(bid.fit)) {
             bid.price(imp);
+            long bytes = AdTexts.size(bid);
+            if (adBytes + bytes > MOST_AD_BYTES) {
+                work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);
+                reason = NoBidReason.TOO_COSTLY;
+                continue;
+            }
             Reservation reservation = buyer.reserve(bid);
             if (reservation != null) {
                 bid.setReservation(reservation);
-                work.add(AdTexts.size(bid) / BYTES_PER_WORK);
+                adBytes += bytes;
+                work.add(bytes / BYTES_PER_WORK);
                 buyer.countMatches(bid.slot(), MatchOutcome.BID, 1);
                 losers.noteAuction(imp, bid.slot());
                 return null;

@@ -27,6 +27,20 @@ class CreativeTest {
         <a href="https://a.example" style="background:url(http://a.example/a)">   => false
         <style>@import "http://a.example/a.css"</style>                           => false
         <script>load("http:\\/\\/a.example/a.js")</script>                        => false
+        <script>i.src="http:\\u002F\\u002Fa.example/a.png"</script>                 => false
+        <script>i.src="\\x68ttp:\\x2F\\x2Fa.example/a.png"</script>                  => false
+        <script>write(unescape("%3Cimg src=http%3A//a.example/a%3E"))</script>    => false
+        <script>u=`https://a.example/`;i.src=`http://a.example/a.png`</script>    => false
+        <img src="http:/a.example/a.png">                                         => false
+        <img src="http:a.example/a.png">                                          => false
+        <img src="http:\\\\a.example\\a.png">                                        => false
+        <img src="ht&#10;tp://a.example/a.png">                                   => false
+        <svg><style>svg{background:url(http://a.example/a.png)}</style></svg>     => false
+        <img src="http://www.w3.org.a.example/a.png">                             => false
+        <img src="http://www.w3.org/Icons/valid.png">                             => false
+        <script>createElementNS("http://www.w3.org/2000/svg", "g")</script>       => true
+        <script>if (location.protocol == "http:") a = {http:1}</script>           => true
+        <img src="https://a.example/r?to=http%3A%2F%2Fa.example">                 => true
         <a href="http://a.example">See http://a.example</a>                       => true
         <img src="https://a.example/r?to=http://a.example">                       => true
         <svg xmlns="http://www.w3.org/2000/svg"></svg><!-- http://a.example -->   => true
@@ -44,6 +58,9 @@ class CreativeTest {
         <VASTAdTagURI>http://a.example/vast</VASTAdTagURI>                           => false
         <HTMLResource><![CDATA[<img src="http://a.example/a">]]></HTMLResource>      => false
         <HTMLResource><![CDATA[<a href="http://a.example">Go</a>]]></HTMLResource>   => true
+        <Tracker url="http://a.example/seen"/>                                       => false
+        <HTMLResource>%3Cimg src=http%3A//a.example/a%3E</HTMLResource>              => false
+        <UniversalAdId idRegistry="http://www.ad-id.org">1</UniversalAdId>           => true
         <ClickThrough><![CDATA[http://a.example]]></ClickThrough>                    => true
         """)
     void soIsAVideo(String element, boolean secure) {

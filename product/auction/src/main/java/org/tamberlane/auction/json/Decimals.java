@@ -2,7 +2,9 @@ package org.tamberlane.auction.json;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads decimal numbers exactly, as whole counts of a small unit. */
 public final class Decimals {
@@ -11,6 +13,7 @@ public final class Decimals {
     /** Larger magnitudes read as this. */
     public static final long MAX = 1_000_000_000_000_000_000L;
 
+    private static final Pattern SHORT_NUMBER = Pattern.compile("[0-9.]{1,60}(?:[eE][+-]?0*[0-9]{1,2})?");
     private static final int MAX_DIGITS = 18;
     private static final int MAX_TEXT_LENGTH = 400;
 
@@ -62,6 +65,26 @@ public final class Decimals {
             }
         }
         return first == 0 ? value + (inexact && roundUp ? 1 : 0) : -value - (inexact && !roundUp ? 1 : 0);
+    }
+
+    /** For a JSON number. */
+    static boolean hasPointOrExponent(Text number) {
+        for (int i = 0; i < number.length(); i++) {
+            if (number.at(i) < '0' || number.at(i) > '9') {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Null unless a JSON number is whole, and as short as an id. */
+    static @Nullable String digitsIfWhole(Text number) {
+        String written = number.toString();
+        if (!SHORT_NUMBER.matcher(written).matches()) {
+            return null;
+        }
+        BigDecimal value = new BigDecimal(written).stripTrailingZeros();
+        return value.scale() <= 0 ? value.toPlainString() : null;
     }
 
     /** Allocates, so it is kept for plus signs, exponents and spaces. */

@@ -12,6 +12,7 @@ public final class JsonValues {
     /** A document is read in place if its array has this many bytes after it, and otherwise from a copy. */
     public static final int PADDING_BYTES = Sweeps.BLOCK;
 
+    private static final int WHOLE_NUMBER_EFFORT = 6;
     private static final Text ABSENT = new Text();
     private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
@@ -130,20 +131,28 @@ public final class JsonValues {
         if (mark == '{') {
             return nextField();
         }
-        // PHP writes an empty object as [].
-        boolean empty = mark == '['
-                ? outline.marks[at + 1] == ']'
-                : mark == '"' && outline.places[at] + 1 == outline.places[at + 1];
-        doubt |= !empty;
+        doubt |= atMisshapenObject();
         skip();
         return Field.NONE;
     }
 
-    /** As {@link #firstField}, for a value such as an {@code ext} that may be anything: it raises no doubt. */
+    /** Whether the value ahead, which should be an object, is something else that is not empty. */
+    public boolean atMisshapenObject() {
+        int mark = outline.marks[at];
+        // PHP writes an empty object as [].
+        return mark == '['
+                ? outline.marks[at + 1] != ']'
+                : mark != '{' && (mark != '"' || outline.places[at] + 1 != outline.places[at + 1]);
+    }
+
+    /** As {@link #firstField}, for a value such as an {@code ext} that may be anything. Only an object in a list or a string raises a doubt. */
     public int firstFieldIfObject() {
         if (atObject()) {
             return nextField();
         }
+        doubt |= atArray()
+                ? outline.marks[at + 1] == '{'
+                : outline.marks[at] == '"' && outline.bytes[outline.places[at] + 1] == '{';
         skip();
         return Field.NONE;
     }
@@ -202,8 +211,21 @@ public final class JsonValues {
         return false;
     }
 
-    /** A string without its quotes and escapes, or another scalar as written. Empty if absent. Valid until the next read. */
+    /** As {@link #scalar}, but a whole number is its digits, since some libraries write the id 7 as 7.0. */
     public Text text() {
+        int first = outline.marks[at];
+        Text value = scalar();
+        return first >= '0' && first <= '9' && Decimals.hasPointOrExponent(value) ? whole(value) : value;
+    }
+
+    private Text whole(Text number) {
+        effort.spend(WHOLE_NUMBER_EFFORT);
+        String digits = Decimals.digitsIfWhole(number);
+        return digits == null ? number : text.copy(digits);
+    }
+
+    /** A string without its quotes and escapes, or another scalar as written. Empty if absent. Valid until the next read. */
+    Text scalar() {
         int start = at;
         int[] places = outline.places;
         if (outline.marks[start] != '"') {
@@ -250,7 +272,7 @@ public final class JsonValues {
 
     private int anyFlag(int ifAbsent) {
         boolean scalar = atScalar();
-        Text value = text();
+        Text value = scalar();
         if (scalar && value.isEmpty()) {
             return ifAbsent;
         }
@@ -260,7 +282,7 @@ public final class JsonValues {
 
     /** The value times ten to the power of {@code decimals}, rounded up. */
     public long decimal(int decimals, long ifAbsent) {
-        return number(text(), decimals, true, ifAbsent, ifAbsent);
+        return number(scalar(), decimals, true, ifAbsent, ifAbsent);
     }
 
     /** A whole number, rounded down. */
@@ -270,7 +292,7 @@ public final class JsonValues {
     }
 
     private int anyInteger(int ifAbsent) {
-        return Math.clamp(number(text(), 0, false, ifAbsent, ifAbsent), Integer.MIN_VALUE, Integer.MAX_VALUE);
+        return Math.clamp(number(scalar(), 0, false, ifAbsent, ifAbsent), Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
     /** A whole number, rounded up, or 0. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.tamberlane.auction.json.Effort;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.campaign.meaning.Categories;
@@ -39,12 +40,23 @@ public final class CategoryList {
     private final List<Category> meant = new ArrayList<>();
     private final List<Category> found = new ArrayList<>();
     private final KeySet foundNumbers = new KeySet();
+
+    /** The numbers of the categories that {@link #relatesTo} has been asked about, and of those for which it holds. */
+    private final BitSet compared = new BitSet();
+
+    private final BitSet related = new BitSet();
+    private final BiPredicate<Category, Category> relation;
     private OwnCodes ownCodes = OwnCodes.NONE;
     private int size;
     private boolean lookedUp;
     private boolean anyStated;
     private boolean anyLinked;
     private boolean anyUnknownNumber;
+
+    /** @param relation between a campaign's category and one of these */
+    public CategoryList(BiPredicate<Category, Category> relation) {
+        this.relation = relation;
+    }
 
     public void clear() {
         if (size > 0) {
@@ -115,6 +127,25 @@ public final class CategoryList {
         return found;
     }
 
+    /** How many comparisons {@link #relatesTo} would take. Each answer is worked out once for a request. */
+    public int costOf(int category) {
+        lookUp();
+        return compared.get(category) ? 0 : found.size();
+    }
+
+    /** Whether the relation holds between the category of this number and any of these. */
+    public boolean relatesTo(int category) {
+        if (costOf(category) > 0) {
+            compared.set(category);
+            for (int i = 0; i < found.size() && !related.get(category); i++) {
+                if (relation.test(Categories.get(category), found.get(i))) {
+                    related.set(category);
+                }
+            }
+        }
+        return related.get(category);
+    }
+
     /** Whether there are entries, and none says what they are about. */
     public boolean isOnlyUnknown() {
         lookUp();
@@ -170,18 +201,28 @@ public final class CategoryList {
         anyUnknownNumber = false;
         found.clear();
         foundNumbers.clear();
+        compared.clear();
+        related.clear();
         for (int i = 0; i < size(); i++) {
             List<Category> categories = meaningOf(i);
             anyStated |= taxonomies.getInt(i) != NO_TAXONOMY;
             for (int n = 0; n < categories.size(); n++) {
                 Category category = categories.get(n);
-                anyLinked |= category.isLinked() && !mentioned.get(i);
+                anyLinked |= category.isLinked() && !isGuess(i);
                 if (!foundNumbers.contains(KeySet.code(category.number))) {
                     foundNumbers.add(KeySet.code(category.number));
                     found.add(category);
                 }
             }
         }
+    }
+
+    /** A word in a longer text, or a vendor's own number, may block, but says nothing sure. */
+    private boolean isGuess(int entry) {
+        return mentioned.get(entry)
+                || (numbers.get(entry)
+                        && taxonomies.getInt(entry) >= Categories.FIRST_OWN_TAXONOMY
+                        && ownCodes.get(keys.getLong(entry)) == null);
     }
 
     private List<Category> meaningOf(int entry) {

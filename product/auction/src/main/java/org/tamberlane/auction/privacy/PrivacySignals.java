@@ -45,6 +45,11 @@ public final class PrivacySignals {
         forbidden |= !in.endPart(outer);
     }
 
+    /** For a part of the request that could hold a signal, and can't be read. */
+    public void forbid() {
+        forbidden = true;
+    }
+
     public void readOptOutFlag(JsonValues in) {
         forbidden |= in.flag();
     }
@@ -57,6 +62,7 @@ public final class PrivacySignals {
     }
 
     public void readUserExt(JsonValues in) {
+        forbidden |= in.atMisshapenObject();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.CONSENT) {
                 readConsent(in);

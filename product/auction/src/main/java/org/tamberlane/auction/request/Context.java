@@ -8,7 +8,7 @@ import org.tamberlane.auction.privacy.PrivacyPolicy;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 
-/** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense counts as unknown. */
+/** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense matches no target, and passes no block. */
 public final class Context {
     /** A page may have a hundred parent domains, or be a copy of a copy. */
     private static final int PAGE_EFFORT = 1000;
@@ -124,6 +124,10 @@ public final class Context {
     }
 
     private void readDevice(JsonValues in) {
+        if (in.atMisshapenObject()) {
+            devicePlace.obscure();
+            privacy.forbid();
+        }
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.GEO -> devicePlace.read(in);
@@ -137,6 +141,9 @@ public final class Context {
     }
 
     private void readDeviceExt(JsonValues in) {
+        if (in.atMisshapenObject()) {
+            privacy.forbid();
+        }
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ATTS) {
                 privacy.readTrackingStatus(in);
@@ -147,10 +154,11 @@ public final class Context {
     }
 
     private void readUser(JsonValues in) {
-        boolean outer = in.beginPart();
-        int first = in.firstField();
-        segments.complete &= in.endPart(outer);
-        for (int field = first; field != Field.NONE; field = in.nextField()) {
+        if (in.atMisshapenObject()) {
+            homePlace.obscure();
+            privacy.forbid();
+        }
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.GEO -> homePlace.read(in);
                 case Field.DATA -> segments.read(in);

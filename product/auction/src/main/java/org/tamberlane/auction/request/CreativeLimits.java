@@ -9,14 +9,15 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.ParsedAddresses;
 import org.tamberlane.campaign.meaning.Categories;
+import org.tamberlane.campaign.meaning.Category;
 
 /** What a request demands of the creatives for all its imps. */
 public final class CreativeLimits {
     // The two lists of categories, as codes and as what those stand for.
     public final KeySet blockedCodes = new KeySet();
     public final KeySet allowedCodes = new KeySet();
-    public final CategoryList blockedCategories = new CategoryList();
-    public final CategoryList allowedCategories = new CategoryList();
+    public final CategoryList blockedCategories = new CategoryList(Category::isBlockedAd);
+    public final CategoryList allowedCategories = new CategoryList(Category::isWithin);
 
     public final KeySet blockedAdvertisers = new KeySet();
     public final KeySet blockedApps = new KeySet();

@@ -17,6 +17,10 @@ public final class Imp {
     public final MediaSlot audio = new MediaSlot();
     public final NativeSlot nativeSlot = new NativeSlot();
     public final Floor floor = new Floor();
+
+    /** What its {@code ext} adds to {@link #floor}, and which no floor by duration replaces. */
+    public long extFloorCpmNanoUsd;
+
     public boolean secure;
 
     /** False if one of its restrictions can't be evaluated. */
@@ -35,6 +39,7 @@ public final class Imp {
         nativeSlot.offered = false;
         floor.clear();
         marketplace.clear();
+        extFloorCpmNanoUsd = Floor.UNSTATED;
         secure = false;
         expirySeconds = 0;
         displayWallMillis = 0;
@@ -85,15 +90,21 @@ public final class Imp {
                 case Field.PMP -> marketplace.read(in);
                 case Field.SECURE -> secure = in.flag();
                 case Field.EXP -> expirySeconds = in.minimum();
-                case Field.EXT -> {
-                    for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
-                        readBillingTerm(inner, in);
-                    }
-                }
+                case Field.EXT -> readExt(in);
                 default -> readBillingTerm(field, in);
             }
         }
         understood = in.endPart(outer) && quantity.understood;
+    }
+
+    private void readExt(JsonValues in) {
+        long outside = floor.flatCpmNanoUsd;
+        floor.flatCpmNanoUsd = extFloorCpmNanoUsd;
+        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
+            readBillingTerm(field, in);
+        }
+        extFloorCpmNanoUsd = floor.flatCpmNanoUsd;
+        floor.flatCpmNanoUsd = Math.max(outside, extFloorCpmNanoUsd);
     }
 
     /** These may stand in {@code ext} too. */

@@ -43,7 +43,7 @@ public final class MediaSlot extends Slot {
                 case Field.W -> width = in.integer(0);
                 case Field.H -> height = in.integer(0);
                 case Field.LINEARITY -> linearity = in.integer(0);
-                case Field.SKIP -> allowsSkipping = in.flag();
+                case Field.SKIP -> allowsSkipping = in.flagOrOther(1) == 1;
                 case Field.MINCPMPERSEC, Field.DURFLOORS -> floor.read(field, in);
                 default -> readShared(field, in);
             }

@@ -3,6 +3,7 @@ package org.tamberlane.auction.request;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
@@ -36,7 +37,7 @@ public final class Page {
         return blockableProperties;
     }
 
-    /** Whether the page is a copy that does not say whose. */
+    /** Whether the site can't be read, or the page is a copy that does not say whose. */
     public boolean hidesSite() {
         blockableProperties();
         return hidesSite;
@@ -82,18 +83,24 @@ public final class Page {
         hostsRead = true;
         hidesSite = false;
         blockableProperties.clear();
+        boolean stated = false;
+        boolean outer = in.beginPart();
         for (int i = 0; i < positions.size(); i++) {
             in.returnTo(positions.getInt(i));
             for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
-                    case Field.DOMAIN, Field.PAGE ->
-                        hidesSite |= !sites.addBlockable(CommonValues.readName(in, Kind.PROPERTY), blockableProperties);
+                    case Field.DOMAIN, Field.PAGE -> {
+                        Text address = CommonValues.readName(in, Kind.PROPERTY);
+                        stated |= !address.isEmpty();
+                        hidesSite |= !sites.addBlockable(address, blockableProperties);
+                    }
                     case Field.BUNDLE ->
                         blockableProperties.add(Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY)));
                     default -> in.skip();
                 }
             }
         }
+        hidesSite |= !in.endPart(outer) || (stated && blockableProperties.isEmpty());
     }
 
     private void readCategories() {

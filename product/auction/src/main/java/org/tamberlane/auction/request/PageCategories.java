@@ -19,7 +19,7 @@ public final class PageCategories {
     public final KeySet codes = new KeySet();
 
     /** What blocks are held against, which includes the content's genres and segments. */
-    public final CategoryList list = new CategoryList();
+    public final CategoryList list = new CategoryList((blocked, ofPage) -> ofPage.isBlockedPage(blocked));
 
     private int codeCount;
     private boolean unreadable;
@@ -42,6 +42,7 @@ public final class PageCategories {
 
     /** Those of a site, an app or a screen. */
     void read(JsonValues in) {
+        boolean outer = in.beginPart();
         int first = list.size();
         int taxonomy = 0;
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -53,10 +54,10 @@ public final class PageCategories {
             }
         }
         list.setTaxonomy(first, list.size(), taxonomy);
+        unreadable |= !in.endPart(outer);
     }
 
     private void readList(JsonValues in) {
-        boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             int before = codes.size();
             Text category = in.text();
@@ -68,7 +69,6 @@ public final class PageCategories {
             codeCount += Math.max(1, codes.size() - before);
             Limits.checkTargetedValues(codeCount);
         }
-        unreadable |= !in.endPart(outer);
     }
 
     private void readContent(JsonValues in) {

@@ -11,6 +11,7 @@ import org.tamberlane.auction.key.Kind;
 public final class Place {
     private static final int PREFIX_LENGTH = "US-".length();
     private static final int MAX_REGION_BYTES = 64;
+    private static final long UNCLEAR_COUNTRY = Kind.COUNTRY.key("unreadable");
 
     public long country;
     public long city;
@@ -35,10 +36,18 @@ public final class Place {
         return country == Kind.NO_KEY && city == Kind.NO_KEY && regionLength == 0;
     }
 
+    /** For a place that is stated, and can't be read. */
+    void obscure() {
+        country = UNCLEAR_COUNTRY;
+    }
+
     void read(JsonValues in) {
+        if (in.atMisshapenObject()) {
+            obscure();
+        }
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case Field.COUNTRY -> country = Kind.COUNTRY.key(in.text());
+                case Field.COUNTRY -> readCountry(in);
                 case Field.CITY -> city = Kind.CITY.key(in.text());
                 case Field.REGION -> {
                     Text region = in.text();
@@ -47,6 +56,14 @@ public final class Place {
                 }
                 default -> in.skip();
             }
+        }
+    }
+
+    private void readCountry(JsonValues in) {
+        boolean scalar = in.atScalar();
+        country = Kind.COUNTRY.key(in.text());
+        if (!scalar) {
+            obscure();
         }
     }
 

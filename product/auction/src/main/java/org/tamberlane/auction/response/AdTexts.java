@@ -51,8 +51,13 @@ public final class AdTexts {
 
     /** Roughly the most bytes that the bid's creative can take. */
     public static long size(Bid bid) {
-        long pool = range(bid, 0);
-        return (long) Long.BYTES * (Clauses.low(pool) - Clauses.high(pool));
+        long[] words = bid.page();
+        long templates = range(bid, 1 + bid.fit.creativeIndex);
+        int fixed = Clauses.end(words, bid.row() + Clauses.high(templates));
+        int next = Clauses.end(words, fixed);
+        int end = bid.row() + Clauses.low(templates);
+        return Template.size(words, fixed)
+                + (next < end ? NativeMarkup.size(words, next, end, bid.imp().nativeSlot) : 0);
     }
 
     public static void fillCreativeId(Bid bid, JsonOutput id) {

@@ -72,6 +72,16 @@ final class NativeMarkup {
         out.raw(slot.wrapped ? "}}" : "}");
     }
 
+    /** The most bytes that {@link #fill} appends, for the templates in a range. */
+    static long size(long[] words, int first, int end, NativeSlot slot) {
+        int olderLink = Clauses.end(words, first);
+        long largest = 0;
+        for (int asset = Clauses.end(words, olderLink); asset < end; asset = Clauses.end(words, asset)) {
+            largest = Math.max(largest, Template.size(words, asset));
+        }
+        return Template.size(words, slot.takesEventPixels ? first : olderLink) + largest * slot.assets.size();
+    }
+
     private static void writeLink(Creative.Native ad, String list, String before, String after, Template template) {
         JsonOutput text = template.open().raw(json("],'link':{'url':'"));
         template.markup(ad.link(), true);

@@ -12,6 +12,9 @@ import org.tamberlane.auction.rules.Fit;
 
 /** Writes a bid response. */
 public final class ResponseWriter {
+    /** About the longest notice URL, which holds the longest ids. */
+    static final int URL_BYTES = 1024;
+
     private static final byte[] START = ascii("{\"id\":");
     private static final byte[] FIRST_BID_ID = ascii(",\"cur\":\"USD\",\"seatbid\":[{\"bid\":[{\"id\":\"");
     private static final byte[] NEXT_BID_ID = ascii(",{\"id\":\"");

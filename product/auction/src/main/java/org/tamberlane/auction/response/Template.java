@@ -41,6 +41,15 @@ final class Template {
         return end;
     }
 
+    /** The most bytes that {@link #fill} appends. */
+    static long size(long[] words, int clause) {
+        long bytes = 0;
+        for (int at = clause + 1, end = Clauses.end(words, clause); at < end; at++) {
+            bytes += words[at] == GAP ? ResponseWriter.URL_BYTES : Clauses.low(words[at]);
+        }
+        return bytes;
+    }
+
     /** Returns the text, to append to. */
     JsonOutput open() {
         clause = out.open(0, 0);

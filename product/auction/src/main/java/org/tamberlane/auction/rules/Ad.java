@@ -1,9 +1,7 @@
 package org.tamberlane.auction.rules;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.CreativeLimits;
@@ -46,6 +44,9 @@ final class Ad {
 
     static final int WORDS_PER_CATEGORY = 3;
     private static final int NOT_PUBLIC = -1;
+
+    /** Set in a number. IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more to a {@code bcat}. */
+    private static final long BESIDE_NARROWER = 1L << Integer.SIZE;
 
     /** One key, or none if the language is unstated. */
     static final int LANGUAGE = 7;
@@ -101,7 +102,7 @@ final class Ad {
         return Clauses.operand(words[ad]);
     }
 
-    /** A floor for a video's or audio spot's duration takes the place of the imp's. The format's own holds beside either. */
+    /** A floor for a video's or audio spot's duration takes the place of the imp's. Those of the format and the {@code ext} hold beside either. */
     static long openFloorCpmNanoUsd(long[] words, int ad, Imp imp, Fit fit) {
         int format = Clauses.code(words[ad]);
         long byDuration = slot(format, imp) instanceof MediaSlot media
@@ -110,7 +111,9 @@ final class Ad {
         long ofFormat = format == BANNER
                 ? imp.banner.floorCpmNanoUsd(fit.width, fit.height)
                 : slot(format, imp).ownFloor.flatCpmNanoUsd;
-        return Math.max(ofFormat, byDuration != Floor.UNSTATED ? byDuration : imp.floor.flatCpmNanoUsd);
+        return Math.max(
+                ofFormat,
+                byDuration != Floor.UNSTATED ? Math.max(byDuration, imp.extFloorCpmNanoUsd) : imp.floor.flatCpmNanoUsd);
     }
 
     private static Slot slot(int format, Imp imp) {
@@ -164,7 +167,7 @@ final class Ad {
                 case APIS -> slot.apis.containsAll(words, from, to);
                 case APP -> !limits.blockedApps.containsAny(words, from, to);
                 case DOMAINS -> !limits.blockedAdvertisers.containsAny(words, from, to);
-                case CATEGORIES -> hasAllowedCategories(words, clause, limits);
+                case CATEGORIES -> hasAllowedCategories(words, clause, opportunity);
                 case UNCLEAR_CATEGORY -> limits.blockedCategories.categories().isEmpty();
                 case LANGUAGE ->
                     limits.allowedLanguages.isEmpty() || limits.allowedLanguages.containsAny(words, from, to);
@@ -180,37 +183,35 @@ final class Ad {
     private static void writeCategories(Creative creative, Clauses out) {
         int clause = out.open(CATEGORIES, creative.categoryTaxonomy());
         List<String> codes = Entries.categoriesOf(creative);
-        for (String code : codes) {
-            List<Category> meant = Categories.of(code, creative);
-            if (meant.isEmpty()) {
-                writeCategory(code, NOT_PUBLIC, out);
+        List<List<Category>> meanings =
+                codes.stream().map(code -> Categories.of(code, creative)).toList();
+        var haveNarrower = new BitSet();
+        for (List<Category> meant : meanings) {
+            if (meant.size() == 1) {
+                meant.getFirst().addAncestorsTo(haveNarrower);
             }
-            for (Category category : meant) {
-                if (codes.size() == 1 || !hasNarrower(category, codes, creative)) {
-                    writeCategory(code, category.number, out);
-                }
+        }
+        for (int i = 0; i < codes.size(); i++) {
+            if (meanings.get(i).isEmpty()) {
+                writeCategory(codes.get(i), NOT_PUBLIC, out);
+            }
+            for (Category category : meanings.get(i)) {
+                writeCategory(
+                        codes.get(i), category.number | (haveNarrower.get(category.number) ? BESIDE_NARROWER : 0), out);
             }
         }
         out.close(clause);
     }
 
-    /** IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more. */
-    private static boolean hasNarrower(Category category, List<String> codes, Creative creative) {
-        return codes.stream()
-                .map(code -> Categories.of(code, creative))
-                .anyMatch(other -> other.size() == 1
-                        && other.getFirst().number != category.number
-                        && other.getFirst().isWithin(category));
-    }
-
-    private static void writeCategory(String code, int number, Clauses out) {
+    private static void writeCategory(String code, long number, Clauses out) {
         int dash = code.indexOf('-');
         out.add(out.key(Kind.CATEGORY, code));
         out.add(out.key(Kind.CATEGORY, dash > 0 ? code.substring(0, dash) : code));
         out.add(number);
     }
 
-    private static boolean hasAllowedCategories(long[] words, int clause, CreativeLimits limits) {
+    private static boolean hasAllowedCategories(long[] words, int clause, Opportunity opportunity) {
+        CreativeLimits limits = opportunity.request.creativeLimits;
         KeySet blocked = limits.blockedCodes;
         KeySet allowed = limits.allowedCodes;
         if (blocked.isEmpty() && allowed.isEmpty()) {
@@ -218,28 +219,19 @@ final class Ad {
         }
         int end = Clauses.end(words, clause);
         for (int at = clause + 1; at < end; at += WORDS_PER_CATEGORY) {
-            Category category = words[at + 2] == NOT_PUBLIC ? null : Categories.get((int) words[at + 2]);
+            long number = words[at + 2];
             if (blocked.contains(words[at])
                     || blocked.contains(words[at + 1])
-                    || any(category, Category::isBlockedAd, limits.blockedCategories)
+                    || (number != NOT_PUBLIC
+                            && (number & BESIDE_NARROWER) == 0
+                            && opportunity.relates(limits.blockedCategories, number))
                     || !(allowed.allows(words[at])
                             || allowed.contains(words[at + 1])
-                            || any(category, Category::isWithin, limits.allowedCategories))) {
+                            || (number != NOT_PUBLIC && opportunity.relates(limits.allowedCategories, number)))) {
                 return false;
             }
         }
         // An ad that states no category could be in any.
         return allowed.isEmpty() || (limits.categoryTaxonomy == Clauses.operand(words[clause]) && end > clause + 1);
-    }
-
-    private static boolean any(
-            @Nullable Category category, BiPredicate<Category, Category> relation, CategoryList list) {
-        List<Category> listed = list.categories();
-        for (int i = 0; category != null && i < listed.size(); i++) {
-            if (relation.test(category, listed.get(i))) {
-                return true;
-            }
-        }
-        return false;
     }
 }

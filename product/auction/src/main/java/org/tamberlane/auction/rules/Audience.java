@@ -2,13 +2,13 @@ package org.tamberlane.auction.rules;
 
 import java.util.Arrays;
 import java.util.List;
+import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.Countries;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.meaning.Categories;
-import org.tamberlane.campaign.meaning.Category;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.Flaws;
 import org.tamberlane.campaign.meaning.PropertyNames;
@@ -85,12 +85,11 @@ public final class Audience {
         }
     }
 
-    private static boolean blocksAny(long[] words, int from, int to, List<Category> ofPage) {
-        for (int i = 0; i < ofPage.size(); i++) {
-            for (int at = from; at < to; at++) {
-                if (ofPage.get(i).isBlockedPage(Categories.get((int) words[at]))) {
-                    return true;
-                }
+    private static boolean blocksPage(long[] words, int from, int to, Opportunity opportunity) {
+        CategoryList ofPage = opportunity.request.context.page.categories().list;
+        for (int at = from; at < to && !ofPage.categories().isEmpty(); at++) {
+            if (opportunity.relates(ofPage, words[at])) {
+                return true;
             }
         }
         return false;
@@ -121,8 +120,7 @@ public final class Audience {
                 case BLOCKED_CATEGORIES ->
                     context.page.categories().canBeJudged()
                             && !context.page.categories().codes.containsAny(words, from, to);
-                case BLOCKED_PUBLIC_CATEGORIES ->
-                    !blocksAny(words, from, to, context.page.categories().list.categories());
+                case BLOCKED_PUBLIC_CATEGORIES -> !blocksPage(words, from, to, opportunity);
                 case BLOCKED_SEGMENTS ->
                     context.showsAllSegments() && !context.segments.ids.containsAny(words, from, to);
                 case BLOCKED_PROVIDERS_SEGMENTS ->

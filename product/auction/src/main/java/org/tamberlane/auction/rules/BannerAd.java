@@ -38,18 +38,24 @@ final class BannerAd {
         out.keys(MIMES, Kind.MIME, banner.mimes());
     }
 
+    /** Of the sizes that the slot takes, the fit gets the first with the lowest floor. */
     static boolean fits(long[] words, int from, int to, BannerSlot slot, Fit fit) {
         int types = Clauses.end(words, from);
-        for (int at = from + 1; at < types; at++) {
-            fit.width = Clauses.high(words[at]);
-            fit.height = Clauses.low(words[at]);
-            if (slot.takes(fit.width, fit.height)) {
-                int mimes = Clauses.end(words, types);
-                return !slot.blockedTypes.containsAny(words, types + 1, mimes)
-                        && hasSupportedMimes(words, mimes, to, slot.mimes);
+        long lowest = Long.MAX_VALUE;
+        for (int at = from + 1; at < types && lowest > slot.ownFloor.flatCpmNanoUsd; at++) {
+            int width = Clauses.high(words[at]);
+            int height = Clauses.low(words[at]);
+            long floor = slot.takes(width, height) ? slot.floorCpmNanoUsd(width, height) : Long.MAX_VALUE;
+            if (floor < lowest) {
+                lowest = floor;
+                fit.width = width;
+                fit.height = height;
             }
         }
-        return false;
+        int mimes = Clauses.end(words, types);
+        return lowest != Long.MAX_VALUE
+                && !slot.blockedTypes.containsAny(words, types + 1, mimes)
+                && hasSupportedMimes(words, mimes, to, slot.mimes);
     }
 
     private static boolean hasSupportedMimes(long[] words, int mimes, int to, KeySet supported) {

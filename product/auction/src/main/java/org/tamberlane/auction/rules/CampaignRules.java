@@ -70,11 +70,13 @@ public final class CampaignRules {
         return Clauses.find(code, words, audience(row), firstAd(words, row));
     }
 
-    /** Roughly the most that {@link #match} can cost, in tens of nanoseconds. */
+    /** Roughly the most that {@link #match} can cost, in tens of nanoseconds, with what the last one's categories did. */
     public static long cost(long[] words, int row, Opportunity opportunity) {
         int firstAd = firstAd(words, row);
         long ofAudience = Math.min(firstAd - row, opportunity.request.context.segments.ids.size());
-        return 4 + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
+        long ofCategories = opportunity.comparisons / 2;
+        opportunity.comparisons = 0;
+        return 4 + ofCategories + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
     }
 
     /** Whether the campaign may bid, and if so how. Each creative that fits has the same chance. */

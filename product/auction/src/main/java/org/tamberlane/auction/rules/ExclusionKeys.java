@@ -2,6 +2,7 @@ package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import org.tamberlane.auction.key.Countries;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
@@ -105,13 +106,9 @@ public final class ExclusionKeys {
 
     /** Keeps only those of the first {@code count} keys that come again after them. */
     private static void keepRepeated(LongArrayList keys, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            if (keys.lastIndexOf(keys.getLong(i)) >= count) {
-                keys.set(kept++, keys.getLong(i));
-            }
-        }
-        keys.size(kept);
+        var later = new LongOpenHashSet(keys.subList(count, keys.size()));
+        keys.size(count);
+        keys.removeIf((long key) -> !later.contains(key));
     }
 
     private static LongArrayList addBody(long[] words, int clause, long offset, LongArrayList keys) {

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.rules;
 
 import org.tamberlane.auction.ExchangeSettings;
+import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
@@ -19,6 +20,9 @@ public final class Opportunity {
     /** How many deals, formats and the like each creative may be compared with. */
     public int listed;
 
+    /** Comparisons of categories since {@link CampaignRules#cost} last counted them. */
+    long comparisons;
+
     final Zones zones = new Zones();
 
     /** For the creative being tried. */
@@ -33,6 +37,7 @@ public final class Opportunity {
         exchange = settings.nameKey();
         seat = settings.seatKey();
         wallMillis = nowMillis;
+        comparisons = 0;
         request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());
     }
@@ -46,6 +51,12 @@ public final class Opportunity {
         }
         latestShowingMillis = next.latestShowingMillis(wallMillis);
         listed = ofNext.deals.size() + next.listedObjects();
+    }
+
+    /** See {@link CategoryList#relatesTo}. */
+    boolean relates(CategoryList list, long category) {
+        comparisons += 1 + list.costOf((int) category);
+        return list.relatesTo((int) category);
     }
 
     /** Whether bids outside any deal are taken. */

@@ -100,7 +100,7 @@ public final class JacksonComparison {
             }
             seen.add("}");
         } else if (reader.atScalar()) {
-            seen.add(scalar(reader.text().toString()));
+            seen.add(scalar(reader.scalar().toString()));
         } else {
             seen.add("[");
             for (boolean more = reader.firstItem(); more; more = reader.nextItem()) {

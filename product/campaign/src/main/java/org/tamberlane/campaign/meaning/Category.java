@@ -1,5 +1,7 @@
 package org.tamberlane.campaign.meaning;
 
+import java.util.BitSet;
+
 /**
  * A category of one of the IAB's taxonomies. Two of one taxonomy are compared by its tree. Otherwise they are compared by
  * their <em>links</em>, the codes of taxonomy 1 to which they are mapped, and a coarse link errs toward blocking.
@@ -41,6 +43,13 @@ public final class Category {
             found |= ancestor == other.number;
         }
         return found;
+    }
+
+    /** Sets the numbers of those that it lies under. */
+    public void addAncestorsTo(BitSet numbers) {
+        for (int ancestor : ancestors) {
+            numbers.set(ancestor);
+        }
     }
 
     /** Whether a page in this category is in the blocked one. */

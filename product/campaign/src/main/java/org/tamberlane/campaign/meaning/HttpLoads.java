@@ -4,9 +4,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.DataNode;
 import org.jsoup.nodes.Element;
 import org.jsoup.parser.Parser;
 import org.tamberlane.campaign.Creative;
@@ -16,10 +19,24 @@ import org.tamberlane.campaign.Creative;
  * click leads is not loaded. What a script does with a URL can't be known, so it counts.
  */
 public final class HttpLoads {
-    /** An https URL is matched too, so that a URL in its query is passed over. */
-    private static final Pattern URL = Pattern.compile("(?i)https?:(?:\\\\*/){2}(?:[^\\s\"'<>(),]|,(?!http))*+");
+    /** Browsers pass over line breaks in it. */
+    private static final String HTTP = String.join("[\\t\\n\\r]*+", "h", "t", "t", "p", "");
 
-    private static final Pattern INSECURE = Pattern.compile("(?i)http:(?![\\\\/]+www\\.w3\\.org\\b).*");
+    /** An https URL is matched too, so that a URL in its query is passed over. A browser needs no slash before a host. */
+    private static final Pattern URL =
+            Pattern.compile("(?i)" + HTTP + "s?:(?:[\\\\/]|[\\w-]++\\.\\w)(?:[^\\s\"'`<>(),]|,(?!http))*+");
+
+    /** The W3C's addresses are mostly names, of name spaces and document types. */
+    private static final Pattern NOT_LOADED =
+            Pattern.compile("(?is)" + HTTP + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?:[^.]*|.*\\.(?:dtd|xsd))");
+
+    private static final Pattern ESCAPE = Pattern.compile("(?:%|\\\\++(?:x|u00|u\\{0*+))([0-7]\\p{XDigit})}?");
+
+    /** Spares nearly all markup from being parsed. An entity or an escape can spell any character. */
+    private static final Pattern SUSPECT =
+            Pattern.compile("(?i)" + HTTP + "[:%&\\\\]|&#|&Tab;|&NewLine;|\\\\[ux]|%[4-7][048]");
+
+    private static final Set<String> VAST_NAMES = Set.of("idregistry", "authority", "vendor");
     private static final Set<String> TEXT_ATTRIBUTES = Set.of("alt", "title", "onclick", "itemtype", "cite");
     private static final Set<String> VAST_TEXTS = Set.of("adtitle", "description", "advertiser", "adsystem", "alttext");
 
@@ -36,7 +53,9 @@ public final class HttpLoads {
     }
 
     private static Stream<String> inHtml(String markup) {
-        return mayHaveAny(markup) ? Jsoup.parse(markup).stream().flatMap(HttpLoads::inHtml) : Stream.empty();
+        return SUSPECT.matcher(markup).find()
+                ? Jsoup.parse(markup).stream().flatMap(HttpLoads::inHtml)
+                : Stream.empty();
     }
 
     private static Stream<String> inHtml(Element element) {
@@ -46,11 +65,17 @@ public final class HttpLoads {
                         && !each.getKey().startsWith("xmlns")
                         && !(link && each.getKey().endsWith("href")))
                 .flatMap(each -> inText(each.getValue()));
-        return Stream.concat(attributes, element.dataNodes().stream().flatMap(code -> inText(code.getWholeData())));
+        // In an SVG, these hold text and not data.
+        boolean code = element.nameIs("style") || element.nameIs("script");
+        return Stream.concat(attributes, inText(code ? element.data() + element.wholeOwnText() : dataOf(element)));
+    }
+
+    private static String dataOf(Element element) {
+        return element.dataNodes().stream().map(DataNode::getWholeData).collect(Collectors.joining(" "));
     }
 
     private static Stream<String> inVast(String markup) {
-        if (!mayHaveAny(markup)) {
+        if (!SUSPECT.matcher(markup).find()) {
             return Stream.empty();
         }
         return Jsoup.parse(markup, Parser.xmlParser()).stream().flatMap(element -> {
@@ -58,23 +83,29 @@ public final class HttpLoads {
             if (name.endsWith("clickthrough") || VAST_TEXTS.contains(name)) {
                 return Stream.empty();
             }
-            return name.equals("htmlresource")
-                    ? inHtml(element.childrenSize() == 0 ? element.wholeText() : element.html())
-                    : inText(element.ownText());
+            Stream<String> attributes = element.attributes().asList().stream()
+                    .filter(each -> !each.getKey().matches("xmlns.*|xsi:.*")
+                            && !VAST_NAMES.contains(each.getKey().toLowerCase(Locale.ROOT)))
+                    .flatMap(each -> inText(each.getValue()));
+            return Stream.concat(
+                    attributes,
+                    name.equals("htmlresource")
+                            ? inHtml(element.childrenSize() == 0 ? unescaped(element.wholeText()) : element.html())
+                            : inText(element.ownText()));
         });
     }
 
     private static Stream<String> inText(String text) {
-        return URL.matcher(text).results().map(MatchResult::group).filter(INSECURE.asMatchPredicate());
+        return URL.matcher(unescaped(text))
+                .results()
+                .map(MatchResult::group)
+                .filter(NOT_LOADED.asMatchPredicate().negate());
     }
 
-    /** Spares nearly all markup from being parsed. An entity can spell any character. */
-    private static boolean mayHaveAny(String markup) {
-        for (int colon = markup.indexOf(':'); colon >= 0; colon = markup.indexOf(':', colon + 1)) {
-            if (markup.regionMatches(true, colon - 4, "http", 0, 4)) {
-                return true;
-            }
-        }
-        return markup.contains("&#") || markup.contains("&colon;");
+    /** Scripts and URLs have these ways to spell an ASCII character. */
+    private static String unescaped(String text) {
+        return ESCAPE.matcher(text)
+                .replaceAll(
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageCopies {
     /** Every such service's host starts with one of these, once {@code www.} is gone, or lies in one of the domains. */
     public static final List<String> HOST_STARTS =
-            List.of("google.", "bing.", "translate.google.", "web.archive.", "webcache.");
+            List.of("google.", "bing.", "translate.google", "web.archive.", "webcache.", "archive.");
 
     public static final List<String> DOMAINS =
             List.of("ampproject.org", "ampproject.net", "bing-amp.com", "amp.cloudflare.com", "translate.goog");
@@ -23,9 +23,14 @@ public final class PageCopies {
     private static final Pattern CACHE_PATH = Pattern.compile("/(?:[cvir]|wp|ii(?:/w\\d+)?)/(?:s/)?(?=.)");
 
     private static final Pattern ORIGINAL_IN_ADDRESS = Pattern.compile("(?:(?:google|bing)\\.[a-z.]+/amp/(?:s/)?"
-            + "|translate\\.google\\.[a-z.]+/[^?]*+\\?(?:.*?&)??u="
-            + "|web\\.archive\\.org/web/\\w++/"
+            + "|translate\\.google(?:usercontent)?\\.[a-z.]+/[^?]*+\\?(?:.*?&)??u="
+            + "|web\\.archive\\.org/web/(?:[\\w*]++/)?"
             + "|webcache\\.googleusercontent\\.com/search\\?(?:.*?&)??q=cache:(?:[\\w-]{12}:)?)([^&+]*+)");
+
+    /** These show nothing but other sites' pages. */
+    private static final Pattern ONLY_COPIES = Pattern.compile(
+            "ampproject\\.org|.*\\.ampproject\\.net|web\\.archive\\.org"
+                    + "|(?:webcache|translate)\\.googleusercontent\\.com|translate\\.google\\.[a-z.]+|archive\\.(?:today|ph|is|li|vn|md|fo)");
 
     private static final IDNA UTS_46 = IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_UNICODE);
 
@@ -46,16 +51,15 @@ public final class PageCopies {
                 return label < 0 ? "" : siteSpeltBy(host.substring(0, label));
             }
         }
-        if (host.endsWith(".ampproject.net")) { // the frame of an ad on some AMP page
-            return "";
-        }
         for (int i = 0; i < HOST_STARTS.size(); i++) {
             if (host.startsWith(HOST_STARTS.get(i))) {
                 Matcher address = ORIGINAL_IN_ADDRESS.matcher(host + copy.rest());
-                return address.lookingAt() ? address.group(1) : null;
+                if (address.lookingAt()) {
+                    return address.group(1);
+                }
             }
         }
-        return null;
+        return ONLY_COPIES.matcher(host).matches() ? "" : null;
     }
 
     private static String siteSpeltBy(String label) {

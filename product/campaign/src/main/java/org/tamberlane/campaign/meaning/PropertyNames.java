@@ -3,6 +3,7 @@ package org.tamberlane.campaign.meaning;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class PropertyNames {
 
     private static final Pattern SEPARATORS = Pattern.compile("[\\h\\v,;|、]+");
     private static final Pattern BREAKS = Pattern.compile("[\\t\\n\\r]");
+    private static final Pattern INNER_HOST = Pattern.compile("(?i)https?:/++-*+(?!https?:)");
     private static final Pattern WORD = Pattern.compile("[a-z_-]+");
     private static final Pattern PART_OF_URL = Pattern.compile("[/:?#*]");
     private static final String NO_NAME = "is not a domain or an app bundle";
@@ -42,6 +44,11 @@ public final class PropertyNames {
             return List.of("");
         }
         Address address = parseStart(page);
+        if (!address.name().contains(".")) {
+            // As behind blob:, view-source: or a second https://, or with a subdomain that is no valid name.
+            Matcher inner = INNER_HOST.matcher(page.substring(0, Math.min(page.length(), MAX_ADDRESS_LENGTH)));
+            address = inner.find() ? parseStart(page.substring(inner.end())) : address;
+        }
         if (address.name().isEmpty()) {
             return blocked(page).values().stream()
                     .filter(name -> !name.isEmpty())

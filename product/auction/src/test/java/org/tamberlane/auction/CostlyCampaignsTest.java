@@ -1,0 +1,62 @@
+package org.tamberlane.auction;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.auction.Market.BANNER;
+import static org.tamberlane.auction.Market.BANNER_IMP;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.campaign.Creative;
+
+/** No valid campaign makes a request cost more than its bound. */
+class CostlyCampaignsTest {
+    private static final int MIB = 1 << 20;
+
+    @Test
+    void anAnswerStopsGrowingAndLaterImpsGoToSmallerAds() {
+        Market market = Market.withCreative(BANNER.replace("<img src=x>", "x".repeat(60_000)))
+                .add("small", "1", "", BANNER);
+
+        assertThat(market.answer(imps(BANNER_IMP))).startsWith("c c").contains("small");
+        assertThat(market.response.length()).isLessThan(2 * MIB);
+    }
+
+    @Test
+    void billingMacrosAndRepeatedAssetsCountTowardsIt() {
+        Market macros = Market.withCreative(BANNER.replace("<img src=x>", Creative.BILLING_MACRO.repeat(2_600)));
+        assertThat(macros.answer(BANNER_IMP, "")).isEqualTo("TOO_COSTLY");
+        assertThat(macros.reservedNanoUsd).isEmpty();
+
+        Market titles =
+                Market.withCreative("'type':'native','link':'https://a.example','assets':[{'type':'title','text':'%s'}]"
+                        .formatted("x".repeat(2_000)));
+        String assets = IntStream.range(0, 30)
+                .mapToObj("{'id':%d,'title':{'len':9000}}"::formatted)
+                .collect(joining(","));
+        assertThat(titles.answer(imps("'native':{'request':{'assets':[" + assets + "]}}")))
+                .startsWith("c");
+        assertThat(titles.response.length()).isLessThan(2 * MIB);
+    }
+
+    @Test
+    void comparingCategoriesCountsAsWork() {
+        String blocked = IntStream.rangeClosed(1, 600)
+                .mapToObj(n -> "'IAB%d-%d'".formatted(3 + n / 40, 1 + n % 40))
+                .collect(joining(","));
+        String ofPage = IntStream.rangeClosed(1, 40).mapToObj("'%d'"::formatted).collect(joining(","));
+        Market market =
+                Market.withTargeting("'blocked_categories':[" + blocked + "]").add("cheaper", "1", "", BANNER);
+        market.refusing.add("c");
+        market.looksLeft = 0;
+
+        assertThat(market.answer(BANNER_IMP, "'site':{'cattax':6,'cat':[" + ofPage + "]}"))
+                .isEqualTo("TOO_COSTLY");
+    }
+
+    private static String imps(String fields) {
+        return IntStream.range(0, 128)
+                .mapToObj(id -> "{'id':'" + id + "'," + fields + "}")
+                .collect(joining(",", "{'id':'r','imp':[", "]}"));
+    }
+}
