@@ -78,7 +78,7 @@ public final class AdminApi implements WebServer.Handler {
         routes = Stream.of(
                         new CampaignRoutes(shards, stalls).routes(),
                         new BulkRoutes(shards, stalls).routes(),
-                        new SpendRoutes(shards, InstantSource.system()).routes(),
+                        new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),
                         new BiddingRoutes(shards, switches, stalls, fleet).routes(),

@@ -54,6 +54,17 @@ class DeliveryTest extends ApiTest {
     }
 
     @Test
+    void idsThatDifferInCaseAreNotTakenForOne() {
+        api.put(campaign("case-a"));
+        api.put(campaign("Case-A"));
+        assertThat(api.get("/v1/campaign-search?q=case-a").text("found")).isEqualTo("1");
+
+        api.patch("a", "{\"targeting\": {\"segments\": [\"A\"], \"blocked_segments\": [\"a\"]}}")
+                .expect(200);
+        assertThat(funnel().findValuesAsText("code")).doesNotContain("all_blocked");
+    }
+
+    @Test
     void trafficThatWouldBeShownPastTheEndIsNamedAndEndsThePlan() {
         api.patch("a", "{\"end_time\": \"%s\"}".formatted(START.plusSeconds(900)));
         int day = (int) (START.getEpochSecond() / 86_400);

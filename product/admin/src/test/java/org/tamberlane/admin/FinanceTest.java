@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.escrow.Terms;
 
 class FinanceTest extends ApiTest {
     private static final int CAMPAIGNS = 6;
@@ -38,6 +39,38 @@ class FinanceTest extends ApiTest {
             testWins.add(
                     "c" + random.nextInt(CAMPAIGNS), random.nextBoolean() ? "one" : "two", random.nextLong(3_000_000));
         }
+    }
+
+    /** Or it would stay where it began in a later shard, and get 410 once that place has expired. */
+    @Test
+    void theLastCursorHasPassedAllThatTheFilterLeftOut() {
+        String ofFirstShard = IntStream.range(0, CAMPAIGNS)
+                .mapToObj(i -> "c" + i)
+                .filter(id -> Terms.shardOf(id, 2) == 0)
+                .findFirst()
+                .orElseThrow();
+        testWins.add(ofFirstShard, "three", 1);
+        String cursor = api.get("/v1/wins?exchange=three")
+                .lines()
+                .getLast()
+                .get("cursor")
+                .asText();
+
+        assertThat(api.get("/v1/wins?after=" + cursor).lines()).isEmpty();
+    }
+
+    @Test
+    void aGroupIsFinalByTheLedgersTimeAndNotByThisNodesClock() {
+        api.setWallTime(START.plus(Duration.ofHours(14)));
+        passLedgerSeconds(0, 3_700);
+
+        assertThat(api.get("/v1/spend?from=2020-01-04&to=2020-01-04").lines())
+                .isNotEmpty()
+                .allMatch(line -> line.get("final").asBoolean());
+        assertThat(api.get("/v1/spend?from=2020-01-04&to=2020-01-04&group_by=advertiser")
+                        .lines())
+                .isNotEmpty()
+                .noneMatch(line -> line.get("final").asBoolean());
     }
 
     @Test

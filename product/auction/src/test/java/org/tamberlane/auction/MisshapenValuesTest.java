@@ -8,6 +8,7 @@ import static org.tamberlane.auction.Market.VIDEO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a request states in an odd form passes no block, and costs no campaign that does not ask about it a bid. */
 class MisshapenValuesTest {
@@ -73,6 +74,19 @@ class MisshapenValuesTest {
             """)
     void whatCanBeJudgedGetsItsBid(String targeting, String request) {
         assertThat(Market.withTargeting(targeting).bids(BANNER_IMP, request)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"''", "{}", "[]"})
+    void anEmptyImageDoesNotTurnATitleIntoOne(String empty) {
+        Market market = Market.withCreative(Market.NATIVE);
+
+        assertThat(market.bids(
+                        "'native':{'request':{'assets':[{'id':1,'required':1,'title':{'len':25},'img':" + empty
+                                + "}]}}",
+                        ""))
+                .isTrue();
+        assertThat(market.firstBid().get("adm").asText()).contains("title").doesNotContain("img");
     }
 
     @Test

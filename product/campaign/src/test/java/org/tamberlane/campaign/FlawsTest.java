@@ -139,6 +139,21 @@ class FlawsTest {
         assertThat(Flaws.of(CampaignJson.read(with(list, entry)))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Only\u00a0£5",
+                "Sale\u2014£5 off",
+                "Now \u2013£5",
+                "Acme\u00a0© 2027",
+                "20\u00a0°C",
+                "Livraison\u00a0à domicile",
+                "Café®™"
+            })
+    void soundTextThatIsUtf8ByChanceInAnotherEncodingIsTaken(String text) {
+        assertThat(Flaws.of(CampaignJson.read(with("cities", text)))).isEmpty();
+    }
+
     @Test
     void aBlockedCategoryIsAPublicCodeOrName() {
         assertThat(Flaws.of(CampaignJson.read(with("blocked_categories", "Alcohol|Gambling"))))

@@ -41,10 +41,10 @@ final class Diagnosis {
                                         PropertyNames.targeted(entry).values().isEmpty()),
                 "unusable_list",
                 "None of its properties names a whole site or app.");
-        checkBlocks("countries", targeting.countries(), targeting.blockedCountries());
-        checkBlocks("properties", targeting.properties(), targeting.blockedProperties());
-        checkBlocks("categories", targeting.categories(), targeting.blockedCategories());
-        checkBlocks("segments", targeting.segments(), targeting.blockedSegments());
+        checkBlocks("countries", folded(targeting.countries()), folded(targeting.blockedCountries()));
+        checkBlocks("properties", folded(targeting.properties()), folded(targeting.blockedProperties()));
+        checkBlocks("categories", folded(targeting.categories()), folded(targeting.blockedCategories()));
+        checkBlocks("segments", Set.copyOf(targeting.segments()), Set.copyOf(targeting.blockedSegments()));
         checkFleet(targeting, situation.stops(), fleet, liveBidders);
     }
 
@@ -109,9 +109,9 @@ final class Diagnosis {
         }
     }
 
-    private void checkBlocks(String list, List<String> wanted, List<String> blocked) {
+    private void checkBlocks(String list, Set<String> wanted, Set<String> blocked) {
         check(
-                !wanted.isEmpty() && folded(blocked).containsAll(folded(wanted)),
+                !wanted.isEmpty() && blocked.containsAll(wanted),
                 "all_blocked",
                 "All of its " + list + " are also in blocked_" + list + ".");
     }

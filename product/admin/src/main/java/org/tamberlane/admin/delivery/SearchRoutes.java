@@ -46,6 +46,7 @@ public record SearchRoutes(Shards shards) {
         ADVERTISER,
         ADVERTISER_IN_ANY_CASE,
         ID,
+        ID_IN_ANY_CASE,
         PART,
         NONE
     }
@@ -61,7 +62,7 @@ public record SearchRoutes(Shards shards) {
             if (advertiser.equals(lowerCase)) {
                 return terms.advertiser().equals(text) ? Fit.ADVERTISER : Fit.ADVERTISER_IN_ANY_CASE;
             } else if (id.equals(lowerCase)) {
-                return Fit.ID;
+                return terms.id().equals(text) ? Fit.ID : Fit.ID_IN_ANY_CASE;
             }
             return id.contains(lowerCase) || advertiser.contains(lowerCase) ? Fit.PART : Fit.NONE;
         }
@@ -107,7 +108,7 @@ public record SearchRoutes(Shards shards) {
                         "matched",
                         switch (best) {
                             case ADVERTISER, ADVERTISER_IN_ANY_CASE -> "advertiser";
-                            case ID -> "id";
+                            case ID, ID_IN_ANY_CASE -> "id";
                             case PART, NONE -> "part";
                         })
                 .put("others", others)

@@ -2,7 +2,7 @@ package org.tamberlane.admin.finance;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Reports;
 
 /** What campaigns have spent, and the notices that came too late to count. */
-public record SpendRoutes(Shards shards, InstantSource clock) {
+public record SpendRoutes(Shards shards) {
     private static final List<String> COLUMNS = Stream.concat(
                     Stream.of("campaign", "advertiser", "day"), Sum.COLUMNS.stream())
             .toList();
@@ -67,7 +67,11 @@ public record SpendRoutes(Shards shards, InstantSource clock) {
                         .flatMap(history ->
                                 history.spend(range.get().first(), range.get().last()).stream());
         if (by.isPresent()) {
-            var groups = new SpendGroups(by.get(), clock.instant());
+            long wallMillis = shards.all().stream()
+                    .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
+                    .min()
+                    .orElseThrow();
+            var groups = new SpendGroups(by.get(), Instant.ofEpochMilli(wallMillis));
             days.forEach(groups::add);
             groups.send(call);
             return;

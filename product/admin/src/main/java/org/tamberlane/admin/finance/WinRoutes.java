@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
@@ -44,16 +45,33 @@ public record WinRoutes(Shards shards) {
         OutputStream out = call.reply().stream(format.contentType());
         new Table(format, WinPrinter.COLUMNS, out).headings().finish();
         var download = new Download<>(out, BATCH_ROWS, new WinPrinter(format));
+        var last = new Last();
         for (Shard shard : asked) {
             int index = shards.all().indexOf(shard);
             LongFunction<String> cursorAt = cursor.textFor(index);
             shard.scanWins(cursor.nextRow(index), (row, win) -> {
                 cursor.moveTo(index, row + 1);
                 if (wanted.test(win)) {
-                    download.add(new WinPrinter.Line(win, cursorAt.apply(row + 1)));
+                    if (last.line != null) {
+                        download.add(last.line);
+                    }
+                    last.line = new WinPrinter.Line(win, cursorAt.apply(row + 1));
+                    last.shard = index;
+                    last.nextRow = row + 1;
                 }
             });
         }
+        if (last.line != null) {
+            download.add(new WinPrinter.Line(
+                    last.line.win(), cursor.textFor(last.shard).apply(last.nextRow)));
+        }
         download.finish();
+    }
+
+    /** Held back, so that its cursor can pass the later shards' rows that the filter left out. Those may expire. */
+    private static final class Last {
+        WinPrinter.@Nullable Line line;
+        int shard;
+        long nextRow;
     }
 }

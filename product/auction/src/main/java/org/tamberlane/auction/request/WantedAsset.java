@@ -60,8 +60,13 @@ public final class WantedAsset {
     }
 
     private void readDetails(JsonValues in, Sort sortOfDetails) {
-        sort = sortOfDetails;
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+        boolean scalar = in.atScalar();
+        int first = in.firstField();
+        // Some exchanges write every sort, and leave empty those that they don't want.
+        if (first != Field.NONE || (!scalar && sort == Sort.OTHER)) {
+            sort = sortOfDetails;
+        }
+        for (int field = first; field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.TYPE -> type = in.integer(0);
                 case Field.LEN -> maxCharacters = in.maximum();

@@ -13,7 +13,7 @@ final class Misreading {
     private static final String TAIL = "[\\x{80}-\\x{bf}€‚ƒ„…†‡ˆ‰Š‹ŒŽ‘’“”•–—˜™š›œžŸ]";
 
     private static final Pattern MISREAD_CHARACTER =
-            Pattern.compile("[ÂÃÄÅÆÈÎÏÐÑÒÕÖ×ØÙÚÛ]" + TAIL + "|[à-ï]" + TAIL + "{2}|ð" + TAIL + "{3}");
+            Pattern.compile("[ÂÃÄÅÆÈÎÏÐÑÒÕÖ×ØÙÚÛ]" + TAIL + "|[à-ï](?![®™©]{2})" + TAIL + "{2}|ð" + TAIL + "{3}");
 
     /** A lost character, a Latin letter misread in any text, or one misread as Mac Roman. */
     private static final Pattern SURELY_MISREAD =
@@ -31,6 +31,10 @@ final class Misreading {
     /** What real text becomes if it is valid UTF-8 by chance: another script joined to a Latin word. */
     private static final Pattern MIXED_WORD =
             Pattern.compile("[A-Za-z][^\\p{IsLatin}\\p{IsCommon}]|[^\\p{IsLatin}\\p{IsCommon}][A-Za-z]");
+
+    /** What people write: a Latin letter, a sign, a Chinese character or a run of others. Chance gives lone rare ones. */
+    private static final Pattern LIKELY_TEXT =
+            Pattern.compile("[\\x{a0}-\\x{24f}\\x{1e00}-\\x{2bff}\\p{IsHan}\\p{IsEmoji}&&\\P{ASCII}]|\\P{ASCII}{2}");
 
     /** What a console makes of any accented letter: a piece of a box, or a symbol inside a word. */
     private static final Pattern STRAY_SYMBOL =
@@ -63,7 +67,7 @@ final class Misreading {
         }
         String meant = new String(text.getBytes(charset), UTF_8);
         return meant.indexOf('\ufffd') < 0
-                && !Entries.isAscii(meant)
+                && LIKELY_TEXT.matcher(meant).find()
                 && !MIXED_WORD.matcher(meant).find();
     }
 

@@ -99,7 +99,7 @@ record Setting(String path, JsonNode value, Path folder) {
     }
 
     boolean flag() {
-        return Boolean.parseBoolean(matching("(?i)true|false", "true or false"));
+        return matching("(?i)true|yes|y|on|false|no|n|off", "true or false").matches("(?i)true|yes|y|on");
     }
 
     Duration duration(String least, String most) {

@@ -1,9 +1,15 @@
 package org.tamberlane.node.config;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -19,6 +25,7 @@ public final class Yaml {
     private static final YAMLMapper MAPPER = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .build();
 
@@ -26,7 +33,10 @@ public final class Yaml {
 
     public static JsonNode read(Path file) {
         try {
-            return MAPPER.readTree(Files.readAllBytes(file));
+            byte[] bytes = Files.readAllBytes(file);
+            JsonNode root = MAPPER.readTree(bytes);
+            keepAsWritten(bytes, root);
+            return root;
         } catch (JacksonException e) {
             throw new UserError(
                     file + " is not valid YAML: " + e.getOriginalMessage().strip(), e);
@@ -34,6 +44,25 @@ public final class Yaml {
             throw new UserError("there is no file " + file, e);
         } catch (IOException e) {
             throw new UserError("cannot read " + file, e);
+        }
+    }
+
+    /** YAML would read the id 0042 as 34. A whole number or a flag that is not in its plain form stays text. */
+    private static void keepAsWritten(byte[] yaml, JsonNode root) throws IOException {
+        try (JsonParser parser = MAPPER.createParser(yaml)) {
+            for (JsonToken token;
+                    (token = parser.nextToken()) != null
+                            && !parser.getParsingContext().inRoot(); ) {
+                JsonPointer at = parser.getParsingContext().pathAsPointer();
+                if ((token == JsonToken.VALUE_NUMBER_INT || token.isBoolean())
+                        && !root.at(at).asText().equalsIgnoreCase(parser.getText())) {
+                    switch (root.at(at.head())) {
+                        case ObjectNode group -> group.put(at.last().getMatchingProperty(), parser.getText());
+                        case ArrayNode list -> list.set(at.last().getMatchingIndex(), parser.getText());
+                        default -> throw new IllegalStateException("a value outside any group or list");
+                    }
+                }
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.TestFleet;
 
@@ -21,6 +22,21 @@ class FleetConfigTest {
     @BeforeEach
     void copyExample(@TempDir Path dir) throws IOException {
         file = TestFleet.create(dir);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0042", "0x1F", "1_000", "1.10", "no", "42"})
+    void anIdWithoutQuotesStaysAsItIsWritten(String seat) throws IOException {
+        TestFleet.edit(file, "final_losses: true", "seat: " + seat);
+
+        assertThat(FleetConfig.read(file).exchanges().getLast().seat()).isEqualTo(seat);
+    }
+
+    @Test
+    void aFlagMayBeYes() throws IOException {
+        TestFleet.edit(file, "final_losses: true", "final_losses: yes");
+
+        assertThat(FleetConfig.read(file).exchanges().getLast().finalLosses()).isTrue();
     }
 
     @Test
