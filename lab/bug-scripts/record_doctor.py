@@ -1,0 +1,130 @@
+#!/usr/bin/env python3
+"""Shows that record_check.py notices a doctored record: `record_doctor.py DIR`, where DIR's record passes.
+
+Each forgery changes a copy of the record in one way, and must break the rule named beside it.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+Record = list[Json]
+
+
+def of(record: Record, *kinds: str) -> Record:
+    return [entry for entry in record if entry["k"] in kinds]
+
+
+def plain_win(record: Record) -> Json:
+    """The line of a win that had one notice, which was acknowledged at once."""
+    notices: dict[str, Record] = {}
+    for notice in of(record, "notice"):
+        notices.setdefault(notice["bid"], []).append(notice)
+    lines: Record = of(record, "end-wins")[-1]["reply"]
+    return next(
+        line
+        for line in lines[len(lines) // 10 :]
+        if not line["flags"] and Decimal(line["cost"]) and [n["status"] for n in notices[line["bid_id"]]] == [204]
+    )
+
+
+def rewrite_win(record: Record, lines_for: Callable[[Json], Record]) -> None:
+    """Replaces one line in the same way at every replica."""
+    chosen = plain_win(record)
+    for read in of(record, "end-wins"):
+        read["reply"] = [new for line in read["reply"] for new in (lines_for(line) if line == chosen else [line])]
+
+
+def overbid(record: Record, kind: str) -> None:
+    """Adds one bid, of 15% of the budget, beside the last real one of a campaign that has spent nearly all."""
+    spent = {line["campaign"]: Decimal(line["charged"]) for line in of(record, "end-spends")[-1]["reply"]}
+    field = "total_budget" if kind == "t" else "daily_budget"
+    budgets = {c["id"]: Decimal(c[field]) for c in of(record, "end-campaigns")[-1]["reply"] if c["id"][0] == kind}
+    name = max(budgets, key=lambda each: spent[each] / budgets[each])
+    last = [ask for ask in of(record, "ask") if ask["c"] == name and ask["bids"] and not ask["test"]][-1]
+    quantity = int(budgets[name] * 150 / Decimal(last["bids"][0]["cpm"])) + 1
+    record.append(last | {"bids": [last["bids"][0] | {"id": "forged", "qty": quantity}]})
+
+
+def late_bid(record: Record) -> None:
+    next(ask for ask in of(record, "ask") if ask["bids"])["t1"] += 0.2
+
+
+def bid_after_pause(record: Record) -> None:
+    ask, later = next(ask for ask in of(record, "ask") if ask["bids"]), of(record, "paused")[0]["t"] + 2.5
+    record.append(ask | {"t0": later, "ts": later, "t1": later, "bids": [ask["bids"][0] | {"id": "forged"}]})
+
+
+def stale_spend(record: Record) -> None:
+    last = [read for read in of(record, "spend") if read["reply"] and read["reply"]["wins"] > 50][-1]
+    nothing = {key: "0" for key in last["reply"] if key == "charged" or key.startswith("written_off")}
+    last["reply"] |= nothing | {"wins": 0, "late_wins": 0}
+
+
+def early_410(record: Record) -> None:
+    bid = plain_win(record)["bid_id"]
+    record.append(next(notice for notice in of(record, "notice") if notice["bid"] == bid) | {"status": 410})
+
+
+def money_kept(record: Record) -> None:
+    for read in of(record, "end-spends"):
+        read["reply"][0]["held"] = "0.000000001"
+
+
+def replica_differs(record: Record) -> None:
+    of(record, "end-wins")[0]["reply"].pop()
+
+
+FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
+    ("B3 an acknowledged win is on record", lambda r: rewrite_win(r, lambda line: [])),
+    ("B3 one line for a win", lambda r: rewrite_win(r, lambda line: [line, line])),
+    (
+        "M11 the costs follow from the notices",
+        lambda r: rewrite_win(r, lambda line: [line | {"cost": "0.000000001", "charged": "0.000000001"}]),
+    ),
+    (
+        "R13 a win acknowledged in its window is charged",
+        lambda r: rewrite_win(r, lambda line: [line | {"charged": "0", "written_off": line["cost"]}]),
+    ),
+    ("M29 a win has its bid's day", lambda r: rewrite_win(r, lambda line: [line | {"day": "2020-01-01"}])),
+    ("B6 charges plus open bids fit the daily budget", lambda r: overbid(r, "d")),
+    ("M1 charges plus open bids fit the total budget", lambda r: overbid(r, "t")),
+    ("B1 no bid is late", late_bid),
+    ("B5 A7 every edit holds within 2 s", bid_after_pause),
+    ("A1 spend has every acknowledged win", stale_spend),
+    ("M4 410 only past the horizon", early_410),
+    ("B4 nothing is held at the end", money_kept),
+    ("L14 every replica reads the same", replica_differs),
+]
+
+
+def broken_rules(record: Record) -> set[str]:
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "record.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in record))
+        checker = Path(__file__).with_name("record_check.py")
+        subprocess.run([sys.executable, checker, folder], stdout=subprocess.DEVNULL)
+        verdict = Path(folder, "verdict.json")
+        return set(json.loads(verdict.read_text())["broken"]) if verdict.exists() else set()
+
+
+def main() -> int:
+    lines = Path(sys.argv[1], "record.jsonl").read_text().splitlines()
+    before, caught = broken_rules([json.loads(line) for line in lines]), 0
+    for rule, forge in FORGERIES:
+        record = [json.loads(line) for line in lines]
+        forge(record)
+        noticed = rule in broken_rules(record) - before
+        caught += noticed
+        print("caught" if noticed else "MISSED", rule, flush=True)
+    print(f"{caught} of {len(FORGERIES)} forgeries were caught")
+    return int(caught < len(FORGERIES))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
