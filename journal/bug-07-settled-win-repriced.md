@@ -14,4 +14,4 @@
 
 **Test.** `LastingWinsTest.aPriceThatEqualsTheChargeSettlesTheWinForGood` and `aLateWinIsChargedOnceFreeMoneyCoversItsRealPrice`, and `AnyOrderTest`.
 
-**Cost.** Format 6, and 4 bytes of history for each win that a correction settles. A win that was settled in this way and had passed the horizon before the upgrade can still be repriced, since nothing recorded it.
+**Cost.** Format 6, and 5 bytes of history for each win that a correction settles. A win that was settled in this way and had passed the horizon before the upgrade can still be repriced, since nothing recorded it.

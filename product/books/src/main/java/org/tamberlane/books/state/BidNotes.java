@@ -1,88 +1,134 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.WireReader;
 
 /**
- * A few bytes about some of 2,048 neighbouring bid numbers, packed in the order in which they were added. A bid's last
- * note counts, so two runs of notes are joined by putting the newer behind the older.
+ * The last note on each of some of 2,048 neighbouring bid numbers. A note is a few bytes that tell their own end. The
+ * notes lie in the order in which they were added, and a sorted table has the low bits of each number and its note's offset.
  *
  * <pre>
- * low bits of the number (2) | length (1) | note
+ * count (4) | table (4 each) | notes
  * </pre>
  */
 final class BidNotes {
     static final int NUMBER_BITS = 11;
 
     private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
-    private static final int HEAD_BYTES = 3;
 
-    private byte[] bytes;
-    private int size;
+    /** Room for 500 bytes on each bid. A win changes five times at most, and a note has under 40. */
+    private static final int OFFSET_BITS = 20;
+
+    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+
+    private final IntArrayList table;
+    private byte[] notes;
+    private int notesSize;
 
     BidNotes() {
-        this(new byte[0]);
+        table = new IntArrayList(2);
+        notes = new byte[0];
     }
 
-    /** Takes over what {@link #toBytes} gave. */
-    BidNotes(byte[] packed) {
-        bytes = packed;
-        size = packed.length;
+    /** From what {@link #toBytes} gave, which starts at {@code from}. */
+    BidNotes(ByteBuffer packed, int from) {
+        int[] entries = new int[packed.getInt(from)];
+        Arrays.setAll(entries, place -> entryIn(packed, from, place));
+        table = IntArrayList.wrap(entries);
+        notes = new byte[packed.capacity() - notesIn(packed, from)];
+        packed.get(notesIn(packed, from), notes);
+        notesSize = notes.length;
     }
 
-    /** The note has at most 127 bytes. */
-    void add(long number, byte[] note) {
-        int end = size + HEAD_BYTES + note.length;
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, end + end / 4);
+    /** As {@link #find(long)}, without unpacking. */
+    static @Nullable WireReader find(ByteBuffer packed, int from, long number) {
+        int place = search(each -> entryIn(packed, from, each), packed.getInt(from), number);
+        if (place < 0) {
+            return null;
         }
-        bytes[size] = (byte) ((number & NUMBER_MASK) >> Byte.SIZE);
-        bytes[size + 1] = (byte) number;
-        bytes[size + 2] = (byte) note.length;
-        System.arraycopy(note, 0, bytes, size + HEAD_BYTES, note.length);
-        size = end;
+        int start = notesIn(packed, from) + (entryIn(packed, from, place) & OFFSET_MASK);
+        return new WireReader(packed.array(), packed.arrayOffset() + start, packed.arrayOffset() + packed.capacity());
     }
 
     @Nullable
     WireReader find(long number) {
-        int found = -1;
-        for (int at = 0; at < size; at = endOf(at)) {
-            if (numberAt(at) == (number & NUMBER_MASK)) {
-                found = at;
-            }
-        }
-        return found < 0 ? null : noteAt(found);
+        int place = search(table::getInt, table.size(), number);
+        return place < 0 ? null : noteOf(table.getInt(place));
     }
 
-    /** Each bid's last note, by the low bits of its number. */
-    Int2ObjectSortedMap<WireReader> latest() {
-        var notes = new Int2ObjectAVLTreeMap<WireReader>();
-        for (int at = 0; at < size; at = endOf(at)) {
-            notes.put(numberAt(at), noteAt(at));
-        }
-        return notes;
+    void add(long number, byte[] note) {
+        enter(((int) (number & NUMBER_MASK) << OFFSET_BITS) | notesSize);
+        append(note, note.length);
+    }
+
+    void addAll(BidNotes newer) {
+        newer.table.forEach(entry -> enter(entry + notesSize));
+        append(newer.notes, newer.notesSize);
+    }
+
+    /** In the order of the low bits of their numbers. */
+    void forEach(ObjIntConsumer<WireReader> action) {
+        table.forEach(entry -> action.accept(noteOf(entry), entry >>> OFFSET_BITS));
     }
 
     int size() {
-        return size;
+        return Integer.BYTES * (1 + table.size()) + notesSize;
     }
 
     byte[] toBytes() {
-        return Arrays.copyOf(bytes, size);
+        ByteBuffer packed = ByteBuffer.allocate(size()).putInt(table.size());
+        table.forEach(packed::putInt);
+        return packed.put(notes, 0, notesSize).array();
     }
 
-    private int numberAt(int at) {
-        return (bytes[at] << Byte.SIZE) | Byte.toUnsignedInt(bytes[at + 1]);
+    private void enter(int entry) {
+        int place = search(table::getInt, table.size(), entry >>> OFFSET_BITS);
+        if (place < 0) {
+            table.add(~place, entry);
+        } else {
+            table.set(place, entry);
+        }
     }
 
-    private int endOf(int at) {
-        return at + HEAD_BYTES + bytes[at + 2];
+    private void append(byte[] bytes, int length) {
+        int end = notesSize + length;
+        if (end > notes.length) {
+            notes = Arrays.copyOf(notes, end + end / 4);
+        }
+        System.arraycopy(bytes, 0, notes, notesSize, length);
+        notesSize = end;
     }
 
-    private WireReader noteAt(int at) {
-        return new WireReader(bytes, at + HEAD_BYTES, endOf(at));
+    private WireReader noteOf(int entry) {
+        return new WireReader(notes, entry & OFFSET_MASK, notesSize);
+    }
+
+    /** The number's place in a table, or the complement of where it would go. */
+    private static int search(IntUnaryOperator entries, int count, long number) {
+        int low = 0;
+        int high = count;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            long order = (entries.applyAsInt(middle) >>> OFFSET_BITS) - (number & NUMBER_MASK);
+            if (order == 0) {
+                return middle;
+            }
+            low = order < 0 ? middle + 1 : low;
+            high = order < 0 ? high : middle;
+        }
+        return ~low;
+    }
+
+    private static int entryIn(ByteBuffer packed, int from, int place) {
+        return packed.getInt(from + Integer.BYTES * (1 + place));
+    }
+
+    private static int notesIn(ByteBuffer packed, int from) {
+        return from + Integer.BYTES * (1 + packed.getInt(from));
     }
 }

@@ -71,12 +71,12 @@ final class CorrectableWins {
 
         void forEach(ObjIntConsumer<RecordedWin> action) {
             for (var section : sections.int2ObjectEntrySet()) {
-                for (var note : section.getValue().latest().int2ObjectEntrySet()) {
-                    RecordedWin win = WinState.read(note.getValue()).win();
+                section.getValue().forEach((note, lowBits) -> {
+                    RecordedWin win = WinState.read(note).win();
                     if (win != null) {
-                        action.accept(win, (section.getIntKey() << BidNotes.NUMBER_BITS) | note.getIntKey());
+                        action.accept(win, (section.getIntKey() << BidNotes.NUMBER_BITS) | lowBits);
                     }
-                }
+                });
             }
         }
 

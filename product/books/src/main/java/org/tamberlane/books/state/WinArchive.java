@@ -27,13 +27,16 @@ import org.tamberlane.escrow.wire.WireWriter;
  * newest notes are in memory, up to a fixed size. All else is in the history, where every replica reads the same.
  */
 final class WinArchive {
-    /** For all shards together: once for notes, and once more for the index's tables. */
+    /** For all shards together: once for notes, and once more for the records that were last read. */
     private static final long MOST_BYTES = 32 << 20;
 
     private static final long LEAST_BYTES_PER_SHARD = 1 << 20;
 
     /** About what a section takes in memory beside its notes. */
     private static final int SECTION_BYTES = 200;
+
+    /** A run is a record of a section's notes. It starts with the address of the run with those before. */
+    private static final int RUN_HEAD_BYTES = Long.BYTES;
 
     /** As in a container of a Roaring bitmap. */
     private static final int BITMAP_BITS = 16;
@@ -61,9 +64,6 @@ final class WinArchive {
         long bytes;
     }
 
-    /** A record of a section's notes, and the address of the one with those before. */
-    private record Run(long earlier, byte[] notes) {}
-
     private final NavigableMap<Long, Minute> unstored = new TreeMap<>();
     private final Timeline timeline;
     private final History history;
@@ -86,9 +86,9 @@ final class WinArchive {
         WireReader note = section == null ? null : section.notes.find(bid.number());
         for (long address = note == null ? index.addressOf(minute, key) : WinIndex.NONE;
                 note == null && address != WinIndex.NONE; ) {
-            Run run = runAt(address);
-            note = new BidNotes(run.notes).find(bid.number());
-            address = run.earlier;
+            ByteBuffer run = index.record(address);
+            note = BidNotes.find(run, RUN_HEAD_BYTES, bid.number());
+            address = run.getLong(0);
         }
         return note;
     }
@@ -98,7 +98,7 @@ final class WinArchive {
         long address = index.addressOf(
                 bid.stampMillis() / BidSet.MINUTE_MILLIS, bitmapKey(bid.lease(), bid.thread(), bid.number()));
         return address != WinIndex.NONE
-                && new ImmutableRoaringBitmap(ByteBuffer.wrap(history.recall(address))).contains((int) bid.number());
+                && new ImmutableRoaringBitmap(index.record(address).duplicate()).contains((int) bid.number());
     }
 
     void note(long minute, BidKey bid, byte[] note) {
@@ -146,7 +146,7 @@ final class WinArchive {
             add(new Section(
                     in.amount(),
                     new SectionKey(in.number(), (int) in.number(), in.amount()),
-                    new BidNotes(in.bytes())));
+                    new BidNotes(ByteBuffer.wrap(in.bytes()), 0)));
         }
     }
 
@@ -175,26 +175,19 @@ final class WinArchive {
 
     /** Takes in the earlier runs that are not much longer, so that a section has few. */
     private long store(Section section) {
-        var run = new Run(index.addressOf(section.minute, section.key), section.notes.toBytes());
-        while (run.earlier != WinIndex.NONE) {
-            Run earlier = runAt(run.earlier);
-            if (earlier.notes.length > 2 * run.notes.length) {
-                break;
-            }
-            run = new Run(
-                    earlier.earlier,
-                    ByteBuffer.allocate(earlier.notes.length + run.notes.length)
-                            .put(earlier.notes)
-                            .put(run.notes)
-                            .array());
+        BidNotes notes = section.notes;
+        long earlier = index.addressOf(section.minute, section.key);
+        while (earlier != WinIndex.NONE && index.record(earlier).capacity() <= 2 * (RUN_HEAD_BYTES + notes.size())) {
+            ByteBuffer run = index.record(earlier);
+            var joined = new BidNotes(run, RUN_HEAD_BYTES);
+            joined.addAll(notes);
+            notes = joined;
+            earlier = run.getLong(0);
         }
-        return history.append(
-                new WireWriter().difference(run.earlier).bytes(run.notes).toBytes());
-    }
-
-    private Run runAt(long address) {
-        var in = new WireReader(history.recall(address));
-        return new Run(in.difference(), in.bytes());
+        return history.append(ByteBuffer.allocate(RUN_HEAD_BYTES + notes.size())
+                .putLong(earlier)
+                .put(notes.toBytes())
+                .array());
     }
 
     private Section add(Section section) {

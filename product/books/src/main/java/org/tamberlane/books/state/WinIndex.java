@@ -23,6 +23,7 @@ final class WinIndex {
     private static final int MINUTES_PER_HOUR = 60;
     private static final int HOURS_PER_DAY = 24;
     private static final int MINUTES_PER_DAY = MINUTES_PER_HOUR * HOURS_PER_DAY;
+    private static final int CACHE_ENTRY_BYTES = 128;
     private static final int ENTRY_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
     /** Some of the bids of one bidder thread. The archive says what a section is. */
@@ -43,7 +44,7 @@ final class WinIndex {
     private final History history;
     private final LongSupplier mostCachedBytes;
 
-    /** The tables that were last used, by address. They are no part of the state. */
+    /** The records that were last used, by address. They are no part of the state. */
     private final Long2ObjectLinkedOpenHashMap<ByteBuffer> cache = new Long2ObjectLinkedOpenHashMap<>();
 
     private long cachedBytes;
@@ -73,6 +74,20 @@ final class WinIndex {
             high = order < 0 ? high : middle;
         }
         return NONE;
+    }
+
+    /** Any of the archive's records, which the caller must leave as it is. */
+    ByteBuffer record(long address) {
+        ByteBuffer record = cache.getAndMoveToLast(address);
+        if (record == null) {
+            record = ByteBuffer.wrap(history.recall(address));
+            while (!cache.isEmpty() && cachedBytes > mostCachedBytes.getAsLong()) {
+                cachedBytes -= cache.removeFirst().capacity() + CACHE_ENTRY_BYTES;
+            }
+            cache.put(address, record);
+            cachedBytes += record.capacity() + CACHE_ENTRY_BYTES;
+        }
+        return record;
     }
 
     /** Notes where the newest records of some of a minute's keys are. None lies before {@code firstAddress}. */
@@ -161,7 +176,7 @@ final class WinIndex {
     }
 
     private long addressIn(long table, int place) {
-        return table == NONE ? NONE : table(table).getLong(place * Long.BYTES);
+        return table == NONE ? NONE : record(table).getLong(place * Long.BYTES);
     }
 
     private ByteBuffer directoryOf(long minute) {
@@ -169,20 +184,7 @@ final class WinIndex {
         long address = day == null
                 ? NONE
                 : addressIn(addressIn(day.address, hourOf(minute)), (int) (minute % MINUTES_PER_HOUR));
-        return address == NONE ? ByteBuffer.allocate(0) : table(address);
-    }
-
-    private ByteBuffer table(long address) {
-        ByteBuffer table = cache.getAndMoveToLast(address);
-        if (table == null) {
-            table = ByteBuffer.wrap(history.recall(address));
-            while (!cache.isEmpty() && cachedBytes > mostCachedBytes.getAsLong()) {
-                cachedBytes -= cache.removeFirst().capacity();
-            }
-            cache.put(address, table);
-            cachedBytes += table.capacity();
-        }
-        return table;
+        return address == NONE ? ByteBuffer.allocate(0) : record(address);
     }
 
     private static int hourOf(long minute) {
