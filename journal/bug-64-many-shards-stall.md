@@ -8,7 +8,7 @@
 So it waited out its round, the other shards heard no leader meanwhile, and they became candidates in turn.
 
 **Fix.** An append stays on the shared thread only if its shard is a follower in that term, which also takes the sync of a new term off it. The others go to another thread, with those behind them in order.
-And a candidate's calls for votes end within 10 ms of its candidacy, so an append that races with a time-out waits no longer than that.
+And a candidate's calls for votes end within 50 ms of its candidacy, so an append that races with a time-out waits no longer than that.
 
 **Test.** `FollowerTest.anAppendThatBeginsATermHoldsUpNoOtherMessage`. On real processes that shared four busy cores, five nodes of 32 shards were ready 3 to 10 s after each of eight partitions.
 

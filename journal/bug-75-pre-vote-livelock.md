@@ -8,7 +8,7 @@
 
 **Fix.** `Canvass` answers pre-votes itself, from the leader's silence and the two logs, and changes nothing in doing so. Two more delays went with it:
 
-- A candidate answered a vote or an append only when its own round had timed out, because Ratis joins the election thread and that waits for silent peers. Its calls now end within 10 ms of its candidacy.
+- A candidate answered a vote or an append only when its own round had timed out, because Ratis joins the election thread and that waits for silent peers. Its calls now end within 50 ms of its candidacy.
 - Two candidates with equal logs whose pre-votes cross both pass, and then split a vote that needs all three. At 150 ms apart, with time-outs that differ by 300 ms at most, that is likely. The first by name now refuses the other for 200 ms after it asks.
   The limit matters: without it, a candidate that can't reach a majority would block one that can. This rule was reasoned, and not measured by itself.
 

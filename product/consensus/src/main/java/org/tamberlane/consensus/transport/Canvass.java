@@ -21,7 +21,7 @@ final class Canvass {
     /** A round trip to the furthest replica, and well under the time between a candidate's rounds. */
     private static final long CROSSING_NANOS = Duration.ofMillis(200).toNanos();
 
-    private static final long CHECK_MILLIS = 10;
+    private static final long CHECK_MILLIS = 50;
 
     private final RaftServer.Division division;
     private volatile long askedNanos = System.nanoTime() - CROSSING_NANOS;

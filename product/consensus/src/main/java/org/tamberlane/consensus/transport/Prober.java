@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -83,11 +88,12 @@ public final class Prober implements AutoCloseable {
         return open && reachable ? AT_REST : WHILE_UNREACHABLE;
     }
 
-    private void probeShards() {
+    private void probeShards() throws InterruptedException {
         try {
-            for (ShardGuard guard : guards) {
-                probe(guard);
-            }
+            List<ShardGuard> waiting = guards.stream()
+                    .filter(guard -> guard.stage() != Gate.Stage.OPEN)
+                    .toList();
+            probe(waiting.isEmpty() ? List.copyOf(guards) : waiting);
             connections.prepareToLead();
             timeouts = 0;
             reachable = true;
@@ -103,6 +109,28 @@ public final class Prober implements AutoCloseable {
                 timeouts = 0;
                 connections.redial();
             }
+        }
+    }
+
+    /** If the first is answered, the rest go at once: one by one, many shards would take many seconds. */
+    private void probe(List<ShardGuard> shards) throws IOException, InterruptedException {
+        probe(shards.getFirst());
+        List<Callable<Void>> rest = shards.stream()
+                .skip(1)
+                .<Callable<Void>>map(guard -> () -> {
+                    probe(guard);
+                    return null;
+                })
+                .toList();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> probed : threads.invokeAll(rest)) {
+                probed.get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException unchecked) {
+                throw unchecked;
+            }
+            throw new IOException(e.getCause());
         }
     }
 
