@@ -13,3 +13,6 @@ And a candidate's calls for votes end within 50 ms of its candidacy, so an appen
 **Test.** `FollowerTest.anAppendThatBeginsATermHoldsUpNoOtherMessage`. On real processes that shared four busy cores, five nodes of 32 shards were ready 3 to 10 s after each of eight partitions.
 
 **Cost.** A change of thread for the first appends of a term.
+
+**Still open: 64 shards on few cores.** A cluster of 64 shards, with all 13 processes on four cores of a busy machine, did not start in 180 s. At first its nodes stayed in the gate, because each asked a peer about one shard at a time, and began again after any time-out.
+They now ask about all waiting shards at once, which has no test of its own. They then passed the gate, but many shards kept losing their leaders. The likely cause is the lack of processor time, since Ratis starts a thread for each peer in each round of an election. That is not proved, and more cores were not tried.
