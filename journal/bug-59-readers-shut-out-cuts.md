@@ -16,7 +16,8 @@ And 2,568 idle connections closed that of a cut which had connected just before 
 - The port has one thread, and a flood of empty lines or one-byte chunks could fill it. `InputPace` charges each connection without an editing token for its reads, bytes, chunks and requests, and pauses it past its share of a quarter of the thread.
   Netty's decoders ask for more input even with auto-read off, so the pause must also swallow those requests. A closed connection must leave the count of paused ones at once, or the pauses grow without limit.
   That alone failed against 1,000 connections that pipelined requests and came back when closed. Each was served 32 answers before it paid, the kernel's queue filled, and a cut waited 2.4 s to be accepted.
-  Now a paused connection's next request waits too, it gets one read a pass, and a pass accepts up to 256. The cut's median fell to 0.02 s. Under five kinds of flood on a busy machine, no cut or health check took over 0.7 s.
+  Now a paused connection's next request waits too, it gets one read a pass, and a pass accepts up to 256. The cut's median fell to 0.02 s. Under five kinds of flood on a busy machine, no cut or health check took over 0.8 s.
+  The size of a pass was first fixed when the port opened. `OpenFilesTest` lowers the limit on files later, and showed that a pass could then take the last file, so each pass now asks anew.
 - `/metrics` needs no token and takes the books' lock. Callers now share one scrape, with a rest between two.
 
 **What was rejected.** Closing the newest connection lets a crowd hold the port shut. Slowing `accept` to give each connection a least age overflows the kernel's backlog, which costs quick callers a second.

@@ -2,11 +2,12 @@ package org.tamberlane.node.port;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.function.BiConsumer;
@@ -16,6 +17,39 @@ import org.tamberlane.node.config.Address;
 /** Opens a listening socket, whose connections all count against a {@link ConnectionLimit}. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Port {
+    /** Asks anew for each pass how many connections to accept, since the limit on files can be lowered. */
+    private static final class Accepts extends DefaultMaxMessagesRecvByteBufAllocator {
+        private final ConnectionLimit limit;
+
+        Accepts(ConnectionLimit limit) {
+            this.limit = limit;
+        }
+
+        @Override
+        @SuppressWarnings("deprecation") // Netty's own interface names the type.
+        public Handle newHandle() {
+            return new MaxMessageHandle() {
+                private int left;
+
+                @Override
+                public void reset(ChannelConfig config) {
+                    super.reset(config);
+                    left = limit.acceptsAtOnce();
+                }
+
+                @Override
+                public int guess() {
+                    return 0;
+                }
+
+                @Override
+                public boolean continueReading() {
+                    return --left > 0;
+                }
+            };
+        }
+    }
+
     private Port() {}
 
     /** Hands each connection to {@code serve} until the loop ends, and returns the port's number. */
@@ -27,9 +61,7 @@ public final class Port {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(limit.acceptsAtOnce()))
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new Accepts(limit))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
