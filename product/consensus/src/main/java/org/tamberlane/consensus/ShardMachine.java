@@ -241,7 +241,7 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private void maybeSnapshot(int appliedBytes) {
         bytesSinceSnapshot += appliedBytes;
-        if (bytesSinceSnapshot >= snapshotEveryBytes
+        if ((bytesSinceSnapshot >= snapshotEveryBytes || snapshots.isRenewalWanted())
                 && (snapshotWriter == null || !snapshotWriter.isAlive())
                 && System.nanoTime() - restedNanos >= 0) {
             bytesSinceSnapshot = 0;

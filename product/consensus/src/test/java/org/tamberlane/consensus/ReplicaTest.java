@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.ALL;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +44,76 @@ class ReplicaTest {
     @AfterEach
     void stop() {
         cluster.close();
+    }
+
+    @Test
+    void aLeaderReplacesItsDamagedSnapshotAndTheFollowerKeepsNoFragments() throws Exception {
+        cluster.snapshotEveryBytes = 4 << 20;
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        String follower = cluster.followers()[0];
+        cluster.stop(follower);
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(500, 10_000);
+            return files(cluster.leader(), "log_(inprogress_0|0-.*)").isEmpty();
+        });
+        await().until(() -> files(cluster.leader(), "snapshot\\.unfinished").isEmpty());
+        for (Path snapshot : files(cluster.leader(), "snapshot\\.\\d+_\\d+")) {
+            damage(snapshot, 20);
+        }
+        Path incoming = new ShardFolder(cluster.disk(follower), 0).incoming();
+        Path fragment = Files.createFile(
+                Files.createDirectories(incoming.resolve("snapshot-old")).resolve("part"));
+
+        cluster.start(follower);
+
+        await().atMost(Duration.ofSeconds(30))
+                .pollInterval(Duration.ofMillis(500))
+                .pollInSameThread()
+                .until(() -> {
+                    cluster.commit(1, 4);
+                    return cluster.state(follower).restores() > 0;
+                });
+        cluster.assertNothingLost();
+        assertThat(fragment).doesNotExist();
+    }
+
+    @Test
+    void aDamagedChecksumFileStopsNoReplica() throws Exception {
+        cluster.snapshotEveryBytes = 100_000;
+        cluster.found().start(ALL);
+        String follower = cluster.followers()[0];
+        for (boolean restarts : List.of(false, true)) {
+            awaitSnapshots(follower);
+            if (restarts) {
+                cluster.stop(follower);
+            }
+            for (File checksum : checksums(follower)) {
+                Files.writeString(checksum.toPath(), "not a checksum");
+            }
+            if (restarts) {
+                cluster.start(follower);
+            }
+        }
+        awaitSnapshots(follower);
+        cluster.assertNothingLost();
+    }
+
+    private List<File> checksums(String replica) {
+        return List.of(new ShardFolder(cluster.disk(replica), 0)
+                .snapshots()
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".md5")));
+    }
+
+    private void awaitSnapshots(String replica) {
+        Set<File> seen = new HashSet<>();
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(30, 4);
+            seen.addAll(checksums(replica));
+            return seen.size() > 4;
+        });
+        cluster.assertNothingLost();
     }
 
     @Test

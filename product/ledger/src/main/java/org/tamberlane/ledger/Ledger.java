@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.AdminApi;
@@ -45,6 +47,8 @@ import org.tamberlane.status.Traffic;
 
 /** A ledger node: a replica of every shard, wired to brokers, to the other ledger nodes and to the admin API. */
 public final class Ledger implements Service {
+    private static final Duration HANDING_OVER = Duration.ofSeconds(10);
+
     /** Brokers send a leader much that can wait for its next entry, so its links are served in turns. */
     private static final Duration LEADERS_TURN = Duration.ofMillis(20);
 
@@ -125,7 +129,12 @@ public final class Ledger implements Service {
     public void drain() throws IOException {
         preferredLeaders.forEach(PreferredLeader::close);
         watches.forEach(LeaderWatch::close);
-        handOvers.forEach(LeaderHandOver::handOver);
+        // Side by side, as each may wait for a successor that is slow. What is left then goes to an election.
+        CompletableFuture.allOf(handOvers.stream()
+                        .map(shard -> CompletableFuture.runAsync(shard::handOver, Thread::startVirtualThread))
+                        .toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, HANDING_OVER.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         close();
     }
 

@@ -50,6 +50,11 @@ public final class ShardFolder implements Gate.Disk {
         return root.resolve("tmp");
     }
 
+    /** Where damaged files are kept for the operator. */
+    Path damaged() {
+        return parent.resolveSibling("damaged");
+    }
+
     public CommitMark commitMark() {
         return new CommitMark(root.resolve("committed"));
     }
@@ -143,7 +148,7 @@ public final class ShardFolder implements Gate.Disk {
 
     /** Keeps damaged files for the operator, and leaves the shard as on an empty disk. */
     public Path setAside() throws IOException {
-        Path aside = Files.createTempDirectory(Files.createDirectories(parent.resolveSibling("damaged")), "log-");
+        Path aside = Files.createTempDirectory(Files.createDirectories(damaged()), "log-");
         Files.move(root, aside.resolve(root.getFileName()));
         Durable.sync(parent);
         return aside;

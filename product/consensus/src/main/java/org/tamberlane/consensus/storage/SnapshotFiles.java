@@ -2,6 +2,7 @@ package org.tamberlane.consensus.storage;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,14 +11,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.MD5FileUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.ReplicatedState;
 
 /** A shard's snapshots, each beside its checksum. One becomes visible only when both are on disk. */
@@ -30,14 +36,39 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
         }
     };
 
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
+    private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final ShardFolder folder;
+    private volatile boolean renewalIsWanted;
+    private long nextRenewalNanos = System.nanoTime();
 
     public SnapshotFiles(ShardFolder folder) {
         this.folder = folder;
     }
 
+    @Override
+    public void init(RaftStorage storage) throws IOException {
+        setAsideUnchecked();
+        super.init(storage);
+    }
+
+    /** Asks for a new snapshot, since a follower needs a file that is damaged. */
+    public synchronized void renew(String why) {
+        if (System.nanoTime() - nextRenewalNanos >= 0) {
+            nextRenewalNanos = System.nanoTime() + RENEWAL_NANOS;
+            LOG.error("Taking a new snapshot, since {}", why);
+            renewalIsWanted = true;
+        }
+    }
+
+    public boolean isRenewalWanted() {
+        return renewalIsWanted;
+    }
+
     /** Writes a snapshot to the side, for {@link #publish}, and returns its checksum. */
     public MD5Hash write(ReplicatedState.Snapshot snapshot) throws IOException {
+        renewalIsWanted = false;
         MessageDigest digest = MD5FileUtil.newMD5();
         try (OutputStream out = new BufferedOutputStream(
                 new DigestOutputStream(Files.newOutputStream(folder.unfinishedSnapshot()), digest), BUFFER_BYTES)) {
@@ -59,7 +90,26 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
         Files.move(folder.unfinishedSnapshot(), file, StandardCopyOption.ATOMIC_MOVE);
         Durable.sync(folder.snapshots());
         updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, checksum), through));
+        setAsideUnchecked();
         cleanupOldSnapshots(KEEP_TWO);
+    }
+
+    /** Ratis fails at any checksum file that it can't parse. Without that snapshot, the log or the peers make up for it. */
+    private void setAsideUnchecked() throws IOException {
+        File[] all = folder.snapshots()
+                .toFile()
+                .listFiles((_, name) -> SNAPSHOT_REGEX.matcher(name).matches());
+        for (File snapshot : all == null ? new File[0] : all) {
+            try {
+                var _ = MD5FileUtil.readStoredMd5ForFile(snapshot);
+            } catch (IOException | RuntimeException e) {
+                LOG.error("The checksum of {} is damaged, so both go to {}", snapshot, folder.damaged(), e);
+                Path aside = Files.createTempDirectory(Files.createDirectories(folder.damaged()), "snapshot-");
+                for (File file : List.of(snapshot, MD5FileUtil.getDigestFileForFile(snapshot))) {
+                    Files.move(file.toPath(), aside.resolve(file.getName()));
+                }
+            }
+        }
     }
 
     public void verify(SingleFileSnapshotInfo snapshot) throws IOException {

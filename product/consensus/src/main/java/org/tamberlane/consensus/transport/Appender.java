@@ -24,6 +24,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.consensus.storage.SnapshotFiles;
 
 /**
  * Sends a leader's log to one follower. Ratis decides what is committed, and this only tells it what the follower has.
@@ -182,7 +184,7 @@ final class Appender extends LogAppenderBase {
             if (snapshot != null) {
                 sendSnapshot(snapshot);
             } else if (behind > FRESH_ENTRIES) {
-                elsewhere(() -> readFrom(next), this::send);
+                elsewhere(() -> readOldFrom(next), this::send);
             } else if (behind > 0) {
                 send(readFrom(next));
             } else {
@@ -194,6 +196,12 @@ final class Appender extends LogAppenderBase {
     private void sendSnapshot(SnapshotInfo snapshot) {
         LOG.info("Sending {} a snapshot up to entry {}", follower.getId(), snapshot.getIndex());
         Callable<Long> sending = () -> {
+            try {
+                snapshotFiles().verify((SingleFileSnapshotInfo) snapshot);
+            } catch (IOException e) {
+                snapshotFiles().renew("the last one is damaged: " + e);
+                throw e;
+            }
             SnapshotSender.send(snapshot, this, peer);
             return snapshot.getIndex();
         };
@@ -201,6 +209,22 @@ final class Appender extends LogAppenderBase {
             follower.setSnapshotIndex(index);
             follower.setAttemptedToInstallSnapshot();
         });
+    }
+
+    private SnapshotFiles snapshotFiles() {
+        return (SnapshotFiles) getServer().getStateMachine().getStateMachineStorage();
+    }
+
+    /** New snapshots trim a damaged file off the log, and the follower then gets one of those. */
+    private AppendEntriesRequestProto.Builder readOldFrom(long first) throws IOException {
+        try {
+            return readFrom(first);
+        } catch (IOException e) {
+            if (isRunning() && first >= getRaftLog().getStartIndex()) {
+                snapshotFiles().renew("entry " + first + " can't be read: " + e);
+            }
+            throw e;
+        }
     }
 
     private AppendEntriesRequestProto.Builder readFrom(long first) throws IOException {

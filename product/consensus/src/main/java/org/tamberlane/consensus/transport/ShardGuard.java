@@ -70,7 +70,7 @@ public final class ShardGuard {
         this.poll = new Poll(members, System.nanoTime());
         this.gate = new Gate(folder);
         this.writes = new LogWrites(division);
-        this.snapshots = new SnapshotIntake(division, writes, appending.writeLock());
+        this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
         this.canvass = new Canvass(division);
         this.mandate = new Mandate(division);
         if (members == 1 && !gate.isWitness()) {

@@ -1,6 +1,7 @@
 package org.tamberlane.consensus.transport;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -8,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 
 /**
@@ -19,9 +21,11 @@ final class SnapshotIntake {
     private final RaftServer.Division division;
     private final LogWrites writes;
     private final Lock noAppends;
+    private final Path incoming;
     private boolean mayBeLoading;
 
-    SnapshotIntake(RaftServer.Division division, LogWrites writes, Lock noAppends) {
+    SnapshotIntake(RaftServer.Division division, LogWrites writes, Lock noAppends, Path incoming) {
+        this.incoming = incoming;
         this.division = division;
         this.writes = writes;
         this.noAppends = noAppends;
@@ -32,6 +36,10 @@ final class SnapshotIntake {
         if (mayBeLoading) {
             writes.await(() -> division.getStateMachine().getLifeCycleState() != LifeCycle.State.PAUSED);
             mayBeLoading = false;
+        }
+        if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
+            // Ratis leaves behind all that broke off or failed its checksum.
+            FileUtils.deleteFully(incoming);
         }
         if (!chunk.getSnapshotChunk().getDone()) {
             return server.installSnapshot(chunk);

@@ -2,12 +2,16 @@ package org.tamberlane.ledger.blocks;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +32,7 @@ public final class Segments implements Closeable {
     public static final String HISTORY = ".history";
 
     private static final int READ_BYTES = 4 << 20;
+    private static final int SECTOR_BYTES = 4096;
 
     /** An empty file's name records how far retention has come, so that a lost file can't pass for an expired one. */
     private static final String KEPT_FROM = "kept-from-";
@@ -40,6 +45,7 @@ public final class Segments implements Closeable {
     private final NavigableSet<Long> starts = new ConcurrentSkipListSet<>();
     private final Set<Long> unsyncedStarts = new HashSet<>();
     private @Nullable RandomAccessFile writing;
+    private @Nullable Object writingKey;
     private long writingStart = -1;
     private long writingSinceMillis;
     private volatile long firstOffset;
@@ -90,7 +96,7 @@ public final class Segments implements Closeable {
         return starts.floor(offset);
     }
 
-    /** A few megabytes of sound blocks from {@code offset}; none if the block there is missing or damaged. */
+    /** A few megabytes of sound blocks from {@code offset}; none if the block there is missing, damaged or can't be read. */
     public List<Block> read(long offset) throws IOException {
         Long start = starts.floor(offset);
         if (start == null || !Files.exists(path(start))) {
@@ -102,7 +108,7 @@ public final class Segments implements Closeable {
                 return List.of();
             }
             byte[] bytes = read(file, offset - start, Math.min(left, READ_BYTES));
-            int firstLength = new Block(bytes, 0).length();
+            int firstLength = bytes.length < Block.HEADER_BYTES ? 0 : new Block(bytes, 0).length();
             boolean firstIsLonger = firstLength > bytes.length && firstLength <= left;
             return Block.parse(firstIsLonger ? read(file, offset - start, firstLength) : bytes, offset);
         }
@@ -110,6 +116,7 @@ public final class Segments implements Closeable {
 
     /** Writes neighbouring blocks that lie side by side in one array. */
     public synchronized void write(List<Block> blocks) throws IOException {
+        keepNamed();
         for (int next = 0; next < blocks.size(); ) {
             Block first = blocks.get(next);
             RandomAccessFile file = fileFor(first);
@@ -128,12 +135,16 @@ public final class Segments implements Closeable {
         synchronized (starts) {
             List<Long> written;
             synchronized (this) {
+                keepNamed();
                 written = new ArrayList<>(unsyncedStarts);
                 unsyncedStarts.clear();
             }
             written.retainAll(starts);
             for (long start : written) {
-                Durable.sync(path(start));
+                // A missing one is damage, which a read repairs.
+                if (Files.exists(path(start))) {
+                    Durable.sync(path(start));
+                }
             }
             Durable.sync(folder);
             Durable.sync(Objects.requireNonNull(folder.getParent()));
@@ -190,6 +201,7 @@ public final class Segments implements Closeable {
         if (writing == null || writingStart != start) {
             close();
             writing = new RandomAccessFile(path(start).toFile(), "rw");
+            writingKey = keyOf(path(start));
             writingStart = start;
             writingSinceMillis = next.timeMillis();
             starts.add(start);
@@ -197,14 +209,56 @@ public final class Segments implements Closeable {
         return writing;
     }
 
+    /** If the file being written has been deleted or replaced, it still has all its blocks, and is copied back. */
+    private void keepNamed() throws IOException {
+        Path named = path(writingStart);
+        if (writing == null || !starts.contains(writingStart) || Objects.equals(writingKey, keyOf(named))) {
+            return;
+        }
+        Path draft = Files.createDirectories(folder).resolve("unfinished");
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            for (long at = 0; at < writing.length(); at += READ_BYTES) {
+                int length = (int) Math.min(READ_BYTES, writing.length() - at);
+                out.write(Arrays.copyOf(read(writing, at, length), length));
+            }
+        }
+        Durable.sync(draft);
+        Files.move(draft, named, StandardCopyOption.ATOMIC_MOVE);
+        close();
+        writing = new RandomAccessFile(named.toFile(), "rw");
+        writingKey = keyOf(named);
+    }
+
+    private static @Nullable Object keyOf(Path file) throws IOException {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
     Path path(long start) {
         return folder.resolve(String.format(Locale.ROOT, "%019d%s", start, suffix));
     }
 
+    /** Up to the first sector that the disk can't read. Writing that again mends it. */
     private static byte[] read(RandomAccessFile file, long position, long length) throws IOException {
         byte[] bytes = new byte[(int) length];
-        file.seek(position);
-        file.readFully(bytes);
+        int done = 0;
+        for (boolean careful = false; done < bytes.length; ) {
+            int left = bytes.length - done;
+            int count = careful ? Math.min(left, SECTOR_BYTES - (int) ((position + done) % SECTOR_BYTES)) : left;
+            file.seek(position + done);
+            try {
+                file.readFully(bytes, done, count);
+                done += count;
+            } catch (IOException _) {
+                if (careful) {
+                    return Arrays.copyOf(bytes, done);
+                }
+                careful = true;
+            }
+        }
         return bytes;
     }
 }

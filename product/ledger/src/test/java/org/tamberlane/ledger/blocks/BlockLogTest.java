@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockLogTest {
     private static final long HOUR = Duration.ofHours(1).toMillis();
@@ -37,6 +39,32 @@ class BlockLogTest {
         source.append(1, "b".getBytes(UTF_8));
         source.append(HOUR, "c".getBytes(UTF_8));
         source.append(2 * HOUR, "d".getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFileBeingWrittenComesBackIfItIsDeletedOrReplaced(boolean replaced) throws Exception {
+        Path current = files("source").getLast();
+        Path copy = Files.copy(current, folder.resolve("copy"));
+        source.append(2 * HOUR, "e".getBytes(UTF_8));
+        Files.delete(current);
+        if (replaced) {
+            Files.move(copy, current);
+        }
+
+        source.syncAndExpire(0);
+        source.append(2 * HOUR, "f".getBytes(UTF_8));
+
+        assertThat(rows(source, 0)).isEqualTo("abcdef");
+    }
+
+    @Test
+    void anOlderFileThatGoesMissingDoesNotFailTheSnapshot() throws Exception {
+        Files.delete(files("source").getFirst());
+
+        source.syncAndExpire(0);
+
+        assertThatThrownBy(() -> rows(source, 0)).hasMessageContaining("damaged at offset 0");
     }
 
     @Test
