@@ -61,10 +61,7 @@ final class NoticeMutants {
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
-                                new Edit(
-                                        OUTCOMES,
-                                        "return state != null && state.isSettled();",
-                                        "return state == null || state.isSettled();"))
+                                new Edit("books/leader/NeededClaims", "if (state.isSettled(bid))", "if (true)"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",
