@@ -37,6 +37,7 @@ public final class VirtualDisk {
     private final SplittableRandom random;
     private final NavigableMap<Long, List<Notice>> segments = new TreeMap<>();
     private final Map<Long, List<Notice>> beingDeleted = new HashMap<>();
+    private final NavigableMap<Long, List<Notice>> pages = new TreeMap<>();
     private Runnable beingAppended = () -> {};
     private Health health = Health.SOUND;
     private long accessMillis = USUAL_ACCESS_MILLIS;
@@ -82,7 +83,9 @@ public final class VirtualDisk {
         beingAppended = () -> {};
         segments.putAll(beingDeleted);
         beingDeleted.clear();
-        List<List<Notice>> left = List.copyOf(segments.values());
+        List<List<Notice>> left = Stream.concat(segments.values().stream(), pages.values().stream())
+                .toList();
+        pages.clear();
         segments.clear();
         left.forEach(wins -> segments.put(segments.size() + 1L, wins));
         return new Opened(left.size());
@@ -138,6 +141,18 @@ public final class VirtualDisk {
                 beingDeleted.put(segment, wins);
                 bidder.runAfter(accessMillis, () -> beingDeleted.remove(segment));
             }
+        }
+
+        @Override
+        public void jot(long page, List<Notice> wins) {
+            if (health == Health.SOUND) {
+                pages.computeIfAbsent(page, _ -> new ArrayList<>()).addAll(wins);
+            }
+        }
+
+        @Override
+        public void removePage(long page) {
+            pages.remove(page);
         }
 
         private void finishAppend(long segment, List<List<Notice>> batches, CompletableFuture<Void> result) {

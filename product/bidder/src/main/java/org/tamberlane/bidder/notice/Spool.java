@@ -2,7 +2,10 @@ package org.tamberlane.bidder.notice;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.NewerFormatException;
 import org.tamberlane.escrow.wire.Wire;
 
 /**
@@ -30,9 +36,14 @@ import org.tamberlane.escrow.wire.Wire;
  * another segment, and none waits for another's disk access.
  *
  * <p>A record is a mark that names the format, a length, a CRC-32C, and a {@code Notices} message. The mark lets a
- * reader find the records that follow a damaged one.
+ * reader find the records that follow a damaged one. The pages of recent wins have the same records.
  */
 final class Spool {
+    /** {@link FileChannel#read(ByteBuffer, long)}, which a test can make fail. */
+    interface Reader {
+        int read(FileChannel file, ByteBuffer into, long position) throws IOException;
+    }
+
     private enum Condition {
         SOUND,
         /** It was cut short, or has bytes that are no record. */
@@ -44,6 +55,7 @@ final class Spool {
         final Path file;
         final AtomicLong length;
         volatile Condition condition = Condition.SOUND;
+        volatile int failedReads;
 
         Segment(Path file, long length) {
             this.file = file;
@@ -55,8 +67,15 @@ final class Spool {
     private static final int MARK_VERSION_1 = 0x544E5301;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final String SUFFIX = ".spool";
+    private static final String PAGE_SUFFIX = ".recent";
+    private static final int BLOCK_BYTES = 4096;
+    private static final int PROBE_BYTES = 16 * BLOCK_BYTES;
+
+    /** A block is given up when its file has failed this often. */
+    static final int MOST_FAILED_READS = 3;
 
     private final int shard;
+    private final Reader reader;
     private final Path folder;
     private final int inherited;
 
@@ -66,21 +85,36 @@ final class Spool {
     private long lastInheritedFile;
 
     Spool(int shard, Path dataDir) throws IOException {
+        this(shard, dataDir, FileChannel::read);
+    }
+
+    Spool(int shard, Path dataDir, Reader reader) throws IOException {
+        this.reader = reader;
         this.shard = shard;
         folder = Files.createDirectories(dataDir.resolve("notices-" + shard));
         sync(dataDir);
+        List<Path> pages = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.sorted().toList()) {
                 String name = file.getFileName().toString();
-                if (name.matches("\\d{18}\\..*")) {
+                if (!name.endsWith(PAGE_SUFFIX) && name.matches("\\d{18}\\..*")) {
                     lastInheritedFile = Long.parseLong(name.substring(0, 18));
                 }
                 if (name.endsWith(SUFFIX)) {
-                    segments.put(segments.size() + 1L, new Segment(file, Files.size(file)));
+                    inherit(file);
+                } else if (name.endsWith(PAGE_SUFFIX)) {
+                    pages.add(file);
                 }
             }
         }
+        for (Path page : pages) {
+            inherit(Files.move(page, fileOf(++lastInheritedFile, SUFFIX)));
+        }
         inherited = segments.size();
+    }
+
+    private void inherit(Path file) throws IOException {
+        segments.put(segments.size() + 1L, new Segment(file, Files.size(file)));
     }
 
     int inherited() {
@@ -96,10 +130,7 @@ final class Spool {
             }
             for (List<Notice> batch : batches) {
                 // In the oldest layout, which the build before this one can read after a way back.
-                byte[] payload = Wire.encode(new Message.Notices(shard, 0, batch));
-                ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-                record.putInt(MARK_VERSION_1).putInt(payload.length).putInt(checksum(payload));
-                record.put(payload).flip();
+                ByteBuffer record = record(batch, Format.RECORDS);
                 while (record.hasRemaining()) {
                     segment.length.addAndGet(file.write(record));
                 }
@@ -108,12 +139,26 @@ final class Spool {
         }
     }
 
+    /** Packed as they already are, which costs only a copy. */
+    void jot(long page, List<Notice> wins) throws IOException {
+        Files.write(fileOf(page, PAGE_SUFFIX), record(wins, Format.JOINED_RUNS).array(), CREATE, APPEND);
+    }
+
+    void removePage(long page) throws IOException {
+        Files.deleteIfExists(fileOf(page, PAGE_SUFFIX));
+    }
+
+    /** Returns only if the disk takes a write and syncs it. */
+    void probe() throws IOException {
+        Files.write(folder.resolve("probe"), new byte[PROBE_BYTES], CREATE, WRITE, DSYNC, DELETE_ON_CLOSE);
+    }
+
     /** The wins of all its sound records, or none if its file has gone. */
     List<Notice> read(long number) throws IOException {
         Segment segment = segment(number);
         ByteBuffer all;
-        try {
-            all = ByteBuffer.wrap(Files.readAllBytes(segment.file));
+        try (FileChannel file = FileChannel.open(segment.file)) {
+            all = readBlocks(file, segment);
         } catch (NoSuchFileException _) {
             LOG.error(
                     "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
@@ -125,7 +170,7 @@ final class Spool {
         boolean damaged = all.limit() < segment.length.get();
         for (int at = 0; at < all.limit(); ) {
             byte[] payload = payloadAt(all, at);
-            if (payload != null && Wire.decode(payload) instanceof Message.Notices batch) {
+            if (payload != null && decode(payload) instanceof Message.Notices batch) {
                 wins.addAll(batch.notices());
                 at += HEADER_BYTES + payload.length;
             } else {
@@ -135,6 +180,44 @@ final class Spool {
         }
         segment.condition = damaged ? Condition.DAMAGED : Condition.SOUND;
         return wins;
+    }
+
+    /** A block that keeps failing reads as zeros, unless the whole disk is failing, and so may come back. */
+    private ByteBuffer readBlocks(FileChannel file, Segment segment) throws IOException {
+        ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(file.size()));
+        IOException failure = null;
+        boolean anyRead = false;
+        for (int at = 0; at < all.limit(); at += BLOCK_BYTES) {
+            ByteBuffer block = all.slice(at, Math.min(BLOCK_BYTES, all.limit() - at));
+            try {
+                while (block.hasRemaining() && reader.read(file, block, at + block.position()) >= 0) {}
+                anyRead = true;
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            segment.failedReads = segment.failedReads + 1;
+            if (segment.failedReads < MOST_FAILED_READS) {
+                throw failure;
+            }
+            if (!anyRead) {
+                probe();
+            }
+            LOG.error("Passing over the blocks of {} that can't be read: {}", segment.file, failure.toString());
+        }
+        return all;
+    }
+
+    /** Null if it is no message. One that a later version can read is not given up. */
+    private static @Nullable Message decode(byte[] payload) throws IOException {
+        try {
+            return Wire.decode(payload);
+        } catch (NewerFormatException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (MalformedException _) {
+            return null;
+        }
     }
 
     /** A damaged segment is only set aside, and a missing one is left alone, as it may have come back. */
@@ -161,8 +244,21 @@ final class Spool {
 
     private Segment segment(long number) {
         long fileNumber = lastInheritedFile + number - inherited;
-        return segments.computeIfAbsent(
-                number, _ -> new Segment(folder.resolve(String.format(Locale.ROOT, "%018d%s", fileNumber, SUFFIX)), 0));
+        return segments.computeIfAbsent(number, _ -> new Segment(fileOf(fileNumber, SUFFIX), 0));
+    }
+
+    private Path fileOf(long number, String suffix) {
+        return folder.resolve(String.format(Locale.ROOT, "%018d%s", number, suffix));
+    }
+
+    private ByteBuffer record(List<Notice> wins, int format) {
+        byte[] payload = Wire.encode(new Message.Notices(shard, 0, wins), format);
+        return ByteBuffer.allocate(HEADER_BYTES + payload.length)
+                .putInt(MARK_VERSION_1)
+                .putInt(payload.length)
+                .putInt(checksum(payload))
+                .put(payload)
+                .flip();
     }
 
     private static byte @Nullable [] payloadAt(ByteBuffer all, int at) {

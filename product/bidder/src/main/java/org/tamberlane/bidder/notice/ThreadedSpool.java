@@ -7,7 +7,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,19 +20,31 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.SpoolDisk;
 
-/** A {@link Spool} with a thread each to write, read and delete, as a stalled disk can often still be read. */
+/** A {@link Spool} with a thread each to write, read, delete and jot, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
 
     /** About a megabyte. */
     private static final int SEGMENT_WINS = 8_000;
 
+    /** Longer than the gap between the tries of a refused append, which say more than a probe. */
+    private static final long PROBE_MILLIS = 1_000;
+
+    /** Past this many, the disk is stalled, and further ones are left out. */
+    private static final int MOST_UNJOTTED_WINS = 200_000;
+
     private final Spool spool;
     private final Executor control;
-    private final ExecutorService writer = thread("spool-write");
+    private final ScheduledExecutorService writer = thread("spool-write");
     private final ExecutorService reader = thread("spool-read");
     private final ExecutorService deleter = thread("spool-delete");
+    private final ExecutorService jotter = thread("spool-jot");
+    private final AtomicInteger unjottedWins = new AtomicInteger();
     private volatile boolean failing;
+
+    // Each belongs to the thread that does such writes.
+    private Future<?> nextProbe = CompletableFuture.completedFuture(null);
+    private boolean jotsFail;
 
     public ThreadedSpool(int shard, Path dataDir, Executor control) throws IOException {
         spool = new Spool(shard, dataDir);
@@ -56,6 +73,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     @Override
     public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
         return on(writer, () -> {
+            nextProbe.cancel(false);
             try {
                 spool.append(segment, batches);
                 failing = false;
@@ -66,9 +84,25 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
                             "Cannot write the notice spool, so uncommitted wins are only in memory: {}", e.toString());
                 }
                 failing = true;
+                probeLater();
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    /** The ledger may take the refused wins, and a balancer then sends no more that could show the disk to be sound. */
+    private void probeLater() {
+        nextProbe = writer.schedule(this::probe, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void probe() {
+        try {
+            spool.probe();
+            failing = false;
+            LOG.info("The notice spool takes writes again");
+        } catch (IOException _) {
+            probeLater();
+        }
     }
 
     @Override
@@ -89,18 +123,57 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
+    public void jot(long page, List<Notice> wins) {
+        if (unjottedWins.get() >= MOST_UNJOTTED_WINS) {
+            return;
+        }
+        unjottedWins.addAndGet(wins.size());
+        jotter.execute(() -> {
+            try {
+                spool.jot(page, wins);
+                jotsFail = false;
+            } catch (IOException e) {
+                if (!jotsFail) {
+                    LOG.error("Cannot write recent wins, so a kill would lose the uncommitted ones: {}", e.toString());
+                }
+                jotsFail = true;
+            } finally {
+                unjottedWins.addAndGet(-wins.size());
+            }
+        });
+    }
+
+    @Override
+    public void removePage(long page) {
+        jotter.execute(() -> {
+            try {
+                spool.removePage(page);
+            } catch (IOException e) {
+                LOG.debug("A page of recent wins stays, for the next start to forward again", e);
+            }
+        });
+    }
+
+    @Override
     public void close() {
+        jotter.shutdown();
         writer.shutdownNow();
         reader.shutdownNow();
         deleter.shutdown();
+        try {
+            var _ = jotter.awaitTermination(100, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> on(Executor thread, Supplier<T> access) {
         return CompletableFuture.supplyAsync(access, thread).whenCompleteAsync((_, _) -> {}, control);
     }
 
-    private static ExecutorService thread(String name) {
-        return Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name(name).factory());
+    /** It drops what it is given once it is closed, as a last tick or receipt may still come. */
+    private static ScheduledExecutorService thread(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
     }
 }

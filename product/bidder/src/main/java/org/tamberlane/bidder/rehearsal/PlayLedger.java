@@ -74,5 +74,11 @@ final class PlayLedger {
 
         @Override
         public void remove(long segment) {}
+
+        @Override
+        public void jot(long page, List<Notice> wins) {}
+
+        @Override
+        public void removePage(long page) {}
     }
 }

@@ -282,6 +282,47 @@ class NoticeCommitterTest {
         assertThat(new Spool(0, dataDir).read(1)).extracting(Notice::bid).containsExactly(win(1).bid());
     }
 
+    @Test
+    void aWinOutlastsAKillFromTheTickThatTakesIt() throws Exception {
+        submit(win(1));
+        tick("a", 0, 0);
+        while (files().isEmpty() || Files.size(files().getFirst()) == 0) {
+            Thread.sleep(5);
+        }
+        assertThat(spool.bytes()).isZero();
+
+        close();
+        open();
+        tick("a", 0, 0);
+        controlTasks.take().run();
+        tick("a", 0, 1);
+        assertThat(lastForwarded()).containsExactly(win(1));
+    }
+
+    @Test
+    void aDiskThatIsSoundAgainSaysSoWithoutAnotherWin() throws Exception {
+        Files.delete(dataDir.resolve("notices-0"));
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        tick("a", 0, 0);
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
+        assertThat(await(won)).isEqualTo(NoticeOutcome.UNSAVED);
+        acknowledge(Receipt.SAVED);
+        Thread.sleep(1_200);
+        assertThat(spool.isFailing()).isTrue();
+
+        Files.createDirectory(dataDir.resolve("notices-0"));
+        while (spool.isFailing()) {
+            Thread.sleep(5);
+        }
+        assertThat(files()).isEmpty();
+    }
+
+    private List<Path> files() throws IOException {
+        try (var files = Files.list(dataDir.resolve("notices-0"))) {
+            return files.toList();
+        }
+    }
+
     private void tick(String broker, long stampMillis, long atNanos) {
         nowNanos = atNanos;
         committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Notice;
@@ -96,6 +97,25 @@ class SpoolTest {
         byte[] whole = Files.readAllBytes(file());
         Files.write(file(), Arrays.copyOf(whole, whole.length / 2));
         assertThat(spool.read(1)).containsExactly(win(1));
+        spool.remove(1);
+        assertThat(Path.of(file() + ".damaged")).exists();
+    }
+
+    @Test
+    void aSectorThatKeepsFailingCostsOnlyItsOwnRecords() throws IOException {
+        List<Notice> wins = IntStream.range(0, 400).mapToObj(Samples::win).toList();
+        new Spool(0, dataDir).append(1, wins.stream().map(List::of).toList());
+        var spool = new Spool(0, dataDir, (file, block, at) -> {
+            if (at == 4096) {
+                throw new IOException("Input/output error");
+            }
+            return file.read(block, at);
+        });
+
+        for (int attempt = 1; attempt < Spool.MOST_FAILED_READS; attempt++) {
+            assertThatThrownBy(() -> spool.read(1)).isInstanceOf(IOException.class);
+        }
+        assertThat(spool.read(1)).hasSizeBetween(300, 399).isSubsetOf(wins).contains(wins.getFirst(), wins.getLast());
         spool.remove(1);
         assertThat(Path.of(file() + ".damaged")).exists();
     }

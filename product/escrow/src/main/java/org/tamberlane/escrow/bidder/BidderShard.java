@@ -20,6 +20,7 @@ public final class BidderShard {
     private final Wallet wallet;
     private final NoticeCommitter committer;
     private final Predicate<String> isConnected;
+    private final NoticeRoute route;
     private final long startedNanos;
     private boolean searching;
 
@@ -28,6 +29,7 @@ public final class BidderShard {
         this.wallet = wallet;
         this.committer = committer;
         this.isConnected = isConnected;
+        this.route = new NoticeRoute(wallet, isConnected, nowNanos);
         this.startedNanos = nowNanos;
     }
 
@@ -40,8 +42,10 @@ public final class BidderShard {
     }
 
     public void tick(long nowNanos) {
-        committer.tick(wallet.broker(), wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
-        committer.sendClaims(wallet.newestStampBroker(), wallet.newestStampMillis(), nowNanos);
+        String broker = route.choose(committer.awaitsReceipts(), nowNanos);
+        committer.tick(broker, wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
+        String stamping = wallet.newestStampBroker();
+        committer.sendClaims(isConnected.test(stamping) ? stamping : broker, wallet.newestStampMillis(), nowNanos);
         wallet.setBidShare(committer.bidShare());
         searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
         if (searching) {
@@ -62,6 +66,7 @@ public final class BidderShard {
 
     public void receive(String broker, Message message, long nowNanos) {
         if (message instanceof Message.Receipts receipts) {
+            route.gaveReceipts(broker, nowNanos);
             committer.receive(receipts, nowNanos);
         } else {
             wallet.receive(broker, message, nowNanos);

@@ -30,6 +30,15 @@ final class BidThrottle {
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
 
+    /** While new wins are being refused. However slow the ledger, a few bids must go on, to show when it recovers. */
+    private static final double MOST_LASTING_WHILE_REFUSING = 6;
+
+    /** A refused win has no wait to measure, and counts as having had this one. */
+    private static final double REFUSED_SECONDS = 6;
+
+    /** A ledger that has worked for this long is no longer refusing the wins of its last outage. */
+    private static final long WORKING_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
+
     /** A ledger that answers nothing for this long is in an election or out of reach, and not short of capacity. */
     private static final long SILENCE_NANOS = 1_200 * Terms.NANOS_PER_MILLI;
 
@@ -54,12 +63,35 @@ final class BidThrottle {
     private long progressNanos;
     private long silenceEndedNanos;
     private long retriesUntilNanos;
+    private long refusingUntilNanos;
+    private long stampMillis;
+    private long heardNanos;
+    private long workingSinceNanos;
     private long lastNanos;
 
     BidThrottle(long nowNanos) {
         lastNanos = nowNanos;
         silenceEndedNanos = nowNanos;
         retriesUntilNanos = nowNanos;
+        refusingUntilNanos = nowNanos;
+        heardNanos = nowNanos - NoticeSender.STALL_NANOS;
+        workingSinceNanos = heardNanos;
+    }
+
+    /** A new stamp shows that the ledger commits, even if it gets to none of this bidder's wins in time. */
+    void sawStamp(long newestMillis, long nowNanos) {
+        if (newestMillis > stampMillis) {
+            stampMillis = newestMillis;
+            heardLedger(nowNanos);
+        }
+    }
+
+    /** So does any receipt, however late and for whatever lane. */
+    void heardLedger(long nowNanos) {
+        if (nowNanos - heardNanos >= NoticeSender.STALL_NANOS) {
+            workingSinceNanos = nowNanos;
+        }
+        heardNanos = nowNanos;
     }
 
     /** @param growth how many times as many wins are waiting as when these were taken */
@@ -87,6 +119,9 @@ final class BidThrottle {
     /** Wins that were not pending yet have been refused for the length of the queue. */
     void refusedNew() {
         retriesUntilNanos = lastNanos + RETRIES_NANOS;
+        if (lastNanos - heardNanos < SILENCE_NANOS && heardNanos - workingSinceNanos >= WORKING_NANOS) {
+            refusingUntilNanos = lastNanos + SILENCE_NANOS;
+        }
     }
 
     /** Fewer bids would not lessen a flood of repeats, unless those are the retries that too many wins have caused. */
@@ -106,18 +141,21 @@ final class BidThrottle {
         if (waiting == 0 || nowNanos - progressNanos >= NoticeSender.STALL_NANOS) {
             latestWaitSeconds = 0;
         }
-        waitSeconds += (latestWaitSeconds - waitSeconds) * Math.min(1, seconds / SMOOTHING_SECONDS);
+        boolean refusing = nowNanos - refusingUntilNanos < 0;
+        waitSeconds += (Math.max(latestWaitSeconds, refusing ? REFUSED_SECONDS : 0) - waitSeconds)
+                * Math.min(1, seconds / SMOOTHING_SECONDS);
         // New wins go first, so pending ones get on only while no new ones queue.
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
-                ? -(behind || anyPending || waitSeconds >= UNQUEUED_SECONDS
+                ? -(lasting <= MOST_LASTING && (behind || anyPending || waitSeconds >= UNQUEUED_SECONDS)
                         ? RELEASE_PER_SECOND
                         : CALM_RELEASE_PER_SECOND)
                 : (waitSeconds - aimedSeconds)
                         / STEP_SECONDS
                         / SETTLING_SECONDS
                         * Math.max(1, waitSeconds / STEP_SECONDS);
-        lasting = Math.clamp(lasting + change * seconds, 0, MOST_LASTING);
+        double most = refusing ? MOST_LASTING_WHILE_REFUSING : Math.max(MOST_LASTING, lasting);
+        lasting = Math.clamp(lasting + change * seconds, 0, most);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
     }
 }

@@ -62,6 +62,7 @@ public final class NoticeCommitter {
     private final AwaitedNotices wins;
     private final AwaitedNotices losses;
     private final PendingWins pending;
+    private final RecentWins recent;
     private final NoticeSender<List<PendingWins.Batch>> forwarder;
     private final BidThrottle throttle;
     private final ClaimSender claims;
@@ -90,6 +91,7 @@ public final class NoticeCommitter {
                 new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
         pending = new PendingWins(disk, this::asForwarded, MOST_REMEMBERED, nowNanos);
+        recent = new RecentWins(disk, wins, pending);
         forwarder = new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (1L << 40), nowNanos);
         throttle = new BidThrottle(nowNanos);
         repeater = new ClaimRepeater(outbox);
@@ -114,6 +116,7 @@ public final class NoticeCommitter {
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
+        throttle.sawStamp(stampMillis, nowNanos);
         bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || !pending.isEmpty();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
@@ -124,7 +127,7 @@ public final class NoticeCommitter {
         boolean moving = wins.sender.isMoving(nowNanos);
         wins.tick(broker, moving && !hurried ? LONGEST_PATIENCE_NANOS : PATIENCE_NANOS, nowNanos);
         losses.tick(broker, PATIENCE_NANOS, nowNanos);
-        pending.tick(nowNanos);
+        pending.tick(recent::removeSafe, nowNanos);
         forward(broker);
         recount();
         if (moving && isOverloaded()) {
@@ -142,6 +145,7 @@ public final class NoticeCommitter {
     }
 
     public void receive(Receipts receipts, long nowNanos) {
+        throttle.heardLedger(nowNanos);
         AwaitedNotices.Batch won = wins.receive(receipts, nowNanos);
         if (won != null) {
             double growth = (double) (wins.size() + won.senders.size()) / won.awaitedThen;
@@ -175,6 +179,11 @@ public final class NoticeCommitter {
         return pending.isEmpty() && inMemory.get() < BUSY_AT && wins.sender.hasRoom() && losses.sender.hasRoom();
     }
 
+    /** Whether any win has yet to be committed. */
+    public boolean awaitsReceipts() {
+        return wins.size() > 0 || !pending.isEmpty();
+    }
+
     public int noticesInMemory() {
         return inMemory.get();
     }
@@ -187,6 +196,7 @@ public final class NoticeCommitter {
         boolean overloaded = isOverloaded();
         for (Intake.Batch batch : newWins.take(custody, hurry || overloaded, tickNanos)) {
             taken += batch.senders().size();
+            recent.add(batch.notices(), tickNanos);
             if (overloaded) {
                 keep(batch.notices(), batch.senders(), DueWins.UNCOUNTED);
             } else {
@@ -218,6 +228,8 @@ public final class NoticeCommitter {
     }
 
     private void recount() {
+        // First, so that a drain that finds nothing in memory leaves no page behind.
+        recent.removeSafe();
         int held = wins.size() + losses.size() + pending.inMemory();
         if (held != taken) {
             inMemory.addAndGet(held - taken);

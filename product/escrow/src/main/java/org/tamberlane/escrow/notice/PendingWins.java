@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.notice;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +34,8 @@ final class PendingWins {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final int MOST_FAILED_READS = 3;
+
     static final class Batch {
         final PackedNotices wins;
         private final long position;
@@ -61,6 +65,7 @@ final class PendingWins {
         final ArrayDeque<Batch> unsent = new ArrayDeque<>();
         Known known;
         int wins;
+        int failedReads;
         long readAfterNanos;
 
         Segment(long number, Known known, long nowNanos) {
@@ -78,6 +83,14 @@ final class PendingWins {
             return new Content(
                     taker, bid.epoch(), bid.lease(), bid.thread(), bid.number(), win.kind(), win.costNanoUsd());
         }
+
+        long digest() {
+            long digest = 0;
+            for (long field : new long[] {taker, epoch, lease, thread, number, kind.ordinal(), cost}) {
+                digest = HashCommon.murmurHash3(digest + 1) ^ field;
+            }
+            return HashCommon.murmurHash3(digest);
+        }
     }
 
     /** Senders who are answered once no batch up to this position is only in memory. */
@@ -87,6 +100,7 @@ final class PendingWins {
     private final UnaryOperator<Notice> asForwarded;
     private final int mostRemembered;
     private final Set<Content> contents = new HashSet<>();
+    private final SpooledDigests leftToDisk = new SpooledDigests();
     private final SequencedSet<Batch> unsaved = new LinkedHashSet<>();
     private final SequencedSet<Batch> unsavedAndUnsent = new LinkedHashSet<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -118,7 +132,7 @@ final class PendingWins {
     /** Keeps those of the wins that it does not have, and tells the senders whether all have reached the disk. Returns how many it kept. */
     int add(PackedNotices wins, Senders senders, long claimFromMillis, long nowNanos) {
         List<Notice> fresh = wins.unpack().stream()
-                .filter(win -> contents.add(Content.of(win)))
+                .filter(win -> isNew(Content.of(win)))
                 .map(asForwarded)
                 .toList();
         if (!fresh.isEmpty()) {
@@ -132,9 +146,10 @@ final class PendingWins {
         return fresh.size();
     }
 
-    void tick(long nowNanos) {
+    /** {@code onAppended} runs whenever a write has ended, before its senders are answered. */
+    void tick(Runnable onAppended, long nowNanos) {
         if (!appending && !unsaved.isEmpty() && (!refused || nowNanos - appendedNanos >= RETRY_NANOS)) {
-            append(nowNanos);
+            append(onAppended, nowNanos);
         }
         answerWaiters(nowNanos);
         read(nowNanos);
@@ -184,8 +199,24 @@ final class PendingWins {
         return Math.max(unsavedWins, waitingSenders);
     }
 
+    /** Whether all that earlier processes left has been read, but for what keeps failing, which must not let the others' claims expire. */
     boolean knowsInherited() {
-        return unreadSegments == 0;
+        return unreadSegments == 0
+                || segments.stream()
+                        .allMatch(each -> each.known != Known.NOT_AT_ALL || each.failedReads >= MOST_FAILED_READS);
+    }
+
+    long lastPosition() {
+        return lastPosition;
+    }
+
+    /** Whether all that had been added at this position is on disk or committed. */
+    boolean isSafeUpTo(long position) {
+        return unsaved.isEmpty() || unsaved.getFirst().position > position;
+    }
+
+    private boolean isNew(Content content) {
+        return !leftToDisk.contains(content.digest()) && contents.add(content);
     }
 
     private static void countInto(DueWins due, Batch batch) {
@@ -201,13 +232,13 @@ final class PendingWins {
         }
     }
 
-    private boolean isDiskFailing(long nowNanos) {
+    boolean isDiskFailing(long nowNanos) {
         return refused || (appending && nowNanos - appendedNanos >= DISK_PATIENCE_NANOS);
     }
 
     private void answerWaiters(long nowNanos) {
         for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
-            boolean safe = unsaved.isEmpty() || unsaved.getFirst().position > waiter.position;
+            boolean safe = isSafeUpTo(waiter.position);
             if (!safe && (appending || !refused) && nowNanos - waiter.sinceNanos < DISK_PATIENCE_NANOS) {
                 return;
             }
@@ -217,7 +248,7 @@ final class PendingWins {
     }
 
     /** Writes all that is unsaved. A disk that has refused is tried with one segment's worth, for which it may have room. */
-    private void append(long nowNanos) {
+    private void append(Runnable onAppended, long nowNanos) {
         List<Batch> group = new ArrayList<>();
         int room = refused ? disk.segmentWins() : Integer.MAX_VALUE;
         for (var each = unsaved.iterator();
@@ -244,6 +275,7 @@ final class PendingWins {
                         leaveToDiskIfTooMany(segment);
                     }
                     removeIfDone(segment);
+                    onAppended.run();
                     answerWaiters(nowNanos);
                 });
     }
@@ -278,13 +310,15 @@ final class PendingWins {
         if (rememberedWins > mostRemembered
                 && !segment.batches.isEmpty()
                 && segment.unsent.size() == segment.batches.size()) {
+            var digests = new LongArrayList();
             for (Batch batch : segment.batches) {
                 forget(batch);
-                batch.wins
-                        .unpack()
-                        .forEach(win -> sumsOf(win)
-                                .merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum));
+                for (Notice win : batch.wins.unpack()) {
+                    digests.add(Content.of(win).digest());
+                    sumsOf(win).merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum);
+                }
             }
+            leftToDisk.add(segment.number, digests.toLongArray());
             segment.batches.clear();
             segment.unsent.clear();
             segment.known = Known.BY_SUMS;
@@ -298,7 +332,7 @@ final class PendingWins {
     /** Reads all that was inherited, so that it can be claimed, and after that each segment whose turn has come. */
     private void read(long nowNanos) {
         boolean othersFirst = false;
-        for (var each = segments.iterator(); !reading && each.hasNext() && !(othersFirst && knowsInherited()); ) {
+        for (var each = segments.iterator(); !reading && each.hasNext() && !(othersFirst && unreadSegments == 0); ) {
             Segment segment = each.next();
             boolean wanted = segment.known == Known.NOT_AT_ALL || (segment.known == Known.BY_SUMS && !othersFirst);
             if (wanted && nowNanos - segment.readAfterNanos >= 0) {
@@ -310,6 +344,7 @@ final class PendingWins {
                         // At once: an earlier process's claims can be renewed only when all is read, and they expire.
                         read(nowNanos);
                     } else {
+                        segment.failedReads++;
                         segment.readAfterNanos = nowNanos + DISK_PATIENCE_NANOS;
                     }
                 });
@@ -327,6 +362,7 @@ final class PendingWins {
                 .filter(win -> distinct.add(Content.of(win)))
                 .toList();
         contents.addAll(distinct);
+        leftToDisk.remove(segment.number);
         wins.stream()
                 .gather(Gatherers.windowFixed(Intake.MOST_IN_BATCH))
                 .forEach(part -> remember(new Batch(part, 0, 0), segment, true));

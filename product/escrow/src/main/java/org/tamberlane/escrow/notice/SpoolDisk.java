@@ -22,4 +22,12 @@ public interface SpoolDisk {
     CompletableFuture<List<Notice>> read(long segment);
 
     void remove(long segment);
+
+    /**
+     * Writes wins to a page without a sync, so that they outlast the process. The next one inherits each page that is left
+     * as a segment. A disk that fails or stalls leaves them out.
+     */
+    void jot(long page, List<Notice> wins);
+
+    void removePage(long page);
 }

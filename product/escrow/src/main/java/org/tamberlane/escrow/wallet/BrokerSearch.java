@@ -98,6 +98,10 @@ final class BrokerSearch {
         return brokers.indexOf(broker) < brokers.indexOf(other);
     }
 
+    List<String> brokers() {
+        return brokers;
+    }
+
     String best() {
         return brokers.getFirst();
     }

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
 
 /** A spool in memory, whose calls finish when it is told to {@link #work}. */
 final class ModelDisk implements SpoolDisk {
     final Map<Long, List<Notice>> segments = new TreeMap<>();
+    final Map<Long, List<Notice>> pages = new TreeMap<>();
     boolean full;
     private final int inherited;
     private final int segmentWins;
@@ -24,7 +26,10 @@ final class ModelDisk implements SpoolDisk {
     }
 
     ModelDisk afterRestart() {
-        return new ModelDisk(segmentWins, List.copyOf(segments.values()));
+        return new ModelDisk(
+                segmentWins,
+                Stream.concat(segments.values().stream(), pages.values().stream())
+                        .toList());
     }
 
     List<Notice> wins() {
@@ -71,5 +76,17 @@ final class ModelDisk implements SpoolDisk {
     @Override
     public void remove(long segment) {
         segments.remove(segment);
+    }
+
+    @Override
+    public void jot(long page, List<Notice> wins) {
+        if (!full) {
+            pages.computeIfAbsent(page, _ -> new ArrayList<>()).addAll(wins);
+        }
+    }
+
+    @Override
+    public void removePage(long page) {
+        pages.remove(page);
     }
 }

@@ -103,6 +103,37 @@ class SickDiskTest {
         assertThat(disk.segments).isEmpty();
     }
 
+    @Test
+    void aKillLosesNoWinThatWasTakenEvenIfSyncsAreSlow() {
+        syncSteps = 20;
+        run(4, 10, each -> each);
+
+        assertThat(disk.wins()).hasSizeLessThan(arrived.cardinality());
+        unanswered = 0;
+        assertAllAreRecordedAfterARestart();
+    }
+
+    @Test
+    void theCopiesOfRecentWinsGoOnceTheyAreSpooledOrCommitted() {
+        run(1, 10, each -> each);
+        assertThat(disk.pages).isNotEmpty();
+        run(3, 0, each -> each);
+        assertThat(disk.pages).isEmpty();
+
+        ledgerAnswers = true;
+        run(2, 10, each -> 1_000 + each);
+        assertThat(disk.pages).isEmpty();
+    }
+
+    @Test
+    void retriesOfMoreWinsThanMemoryHoldsAreNotStoredAgain() {
+        run(30, 2_000, each -> each % 300_000);
+        run(5, 0, each -> each);
+
+        assertThat(disk.wins().size()).isEqualTo(300_000);
+        assertAllAreRecordedAfterARestart();
+    }
+
     private void assertAllAreRecordedAfterARestart() {
         assertThat(unanswered).isZero();
         disk = disk.afterRestart();
