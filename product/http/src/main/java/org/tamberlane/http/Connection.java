@@ -328,9 +328,9 @@ final class Connection implements Responder {
         return patient || keylessBytes > RequestReader.MAX_HEAD_BYTES;
     }
 
-    /** Whether it is likely to bring notices. */
+    /** Whether it is likely to bring notices. A client that has only left brings none, and must not keep its place. */
     boolean needsRoom() {
-        return patient && keyed;
+        return patient && keyed && socket.hasMoreThanItsEnd();
     }
 
     boolean isUrgent() {

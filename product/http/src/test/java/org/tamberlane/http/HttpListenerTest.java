@@ -97,6 +97,18 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void clientsThatLeaveWhileRequestsMustWaitKeepNoPlace() throws Exception {
+        patientMustWait = true;
+        for (int i = 0; i < 5; i++) {
+            RawClient client = connect().send(post("/patient", "", ""));
+            assertThat(client.read().status()).isEqualTo(410);
+            client.close();
+        }
+
+        await(() -> listener.connections() == 0);
+    }
+
+    @Test
     void requestsThatMustWaitAreHandledAndNotRefusedWhenThereIsNoRoomToKeepThem() throws Exception {
         patientMustWait = true;
         String large = post("/patient", "", "x".repeat(1 << 20));

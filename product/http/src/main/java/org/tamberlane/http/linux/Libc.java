@@ -24,6 +24,7 @@ public final class Libc {
     static final int NONBLOCK = 0x800;
 
     private static final int MSG_NOSIGNAL = 0x4000;
+    private static final int FIONREAD = 0x541B;
     private static final int RLIMIT_NOFILE = 7;
     private static final int F_DUPFD_CLOEXEC = 1030;
 
@@ -47,6 +48,7 @@ public final class Libc {
     private static final MemorySegment SEND = find("send");
     private static final MemorySegment SENDMSG = find("sendmsg");
     private static final MemorySegment SHUTDOWN = find("shutdown");
+    private static final MemorySegment IOCTL = find("ioctl");
     private static final MemorySegment CLOSE = find("close");
     private static final MemorySegment GETRLIMIT = find("getrlimit");
 
@@ -66,6 +68,15 @@ public final class Libc {
 
     static int sendMessage(int socket, long header) {
         return quickCall(SENDMSG, socket, header, MSG_NOSIGNAL, 0);
+    }
+
+    /** How many bytes wait to be read. */
+    public static int unreadBytes(int socket) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment count = arena.allocate(JAVA_INT);
+            call(IOCTL, socket, FIONREAD, count.address(), 0, 0);
+            return count.get(JAVA_INT, 0);
+        }
     }
 
     public static void shutdown(int socket, int how) {

@@ -18,7 +18,7 @@ import java.nio.ByteOrder;
  * @param pollFd its {@code struct pollfd}
  */
 public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment pollFd) {
-    private static final int ACCEPT_QUEUE = 16_384;
+    public static final int ACCEPT_QUEUE = 16_384;
 
     private static final short AF_INET = 2;
     private static final short AF_INET6 = 10;
@@ -32,6 +32,10 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
     private static final int TCP_CONGESTION = 13;
     private static final int SOL_IPV6 = 41;
     private static final int IPV6_V6ONLY = 26;
+    private static final int SOL_IP = 0;
+    private static final int IP_MINTTL = 21;
+    private static final int IPV6_MINHOPCOUNT = 73;
+    private static final int MOST_HOPS = 255;
     private static final long BPF_RETURN_ZERO = 0x06;
 
     private static final MemorySegment POLL = Libc.find("poll");
@@ -79,16 +83,39 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
         return Libc.callWithoutCause(POLL, pollFd.address(), 1, 0, 0) == 0;
     }
 
-    /** Attaches a filter that drops every packet for this socket, so that no more connections join its queue. */
-    public void ignoreNewConnections() {
+    /** Keeps further connections from joining the queue. Returns false if Linux allows no way. */
+    public boolean ignoreNewConnections() {
+        return dropEveryPacket() || dropAlmostEveryPacket();
+    }
+
+    /** Recent kernels allow such a filter only with {@code CAP_NET_ADMIN}. */
+    private boolean dropEveryPacket() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment program = arena.allocateFrom(JAVA_LONG, BPF_RETURN_ZERO);
-            setOption(fd, SOL_SOCKET, SO_ATTACH_FILTER, arena.allocateFrom(JAVA_LONG, 1, program.address()));
+            return setOption(fd, SOL_SOCKET, SO_ATTACH_FILTER, arena.allocateFrom(JAVA_LONG, 1, program.address()));
         }
     }
 
-    private static void setOption(int fd, int level, int name, MemorySegment value) {
-        Libc.call(Libc.find("setsockopt"), fd, level, name, value.address(), value.byteSize());
+    /** Needs no privilege. Only a neighbour that sends with the highest time to live still gets through. */
+    boolean dropAlmostEveryPacket() {
+        return requireHops(fd, MOST_HOPS);
+    }
+
+    /** For a socket whose handshake ended after {@link #ignoreNewConnections}, and which so inherited the limit. */
+    public static void hearEveryPacket(int accepted) {
+        requireHops(accepted, 0);
+    }
+
+    private static boolean requireHops(int fd, int least) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment hops = arena.allocateFrom(JAVA_INT, least);
+            setOption(fd, SOL_IPV6, IPV6_MINHOPCOUNT, hops);
+            return setOption(fd, SOL_IP, IP_MINTTL, hops);
+        }
+    }
+
+    private static boolean setOption(int fd, int level, int name, MemorySegment value) {
+        return Libc.call(Libc.find("setsockopt"), fd, level, name, value.address(), value.byteSize()) == 0;
     }
 
     private static int call(String function, long a, long b, long c) {

@@ -83,9 +83,12 @@ public final class Acceptor {
             open.dropDownTo(mostOpen);
         }
         // Closing would reset the connections in the queue, which may hold wins.
-        listener.ignoreNewConnections();
+        if (!listener.ignoreNewConnections()) {
+            LOG.warn("Cannot keep new connections out, so the last ones may be reset with their requests unread");
+        }
         long untilNanos = System.nanoTime() + LAST_TRIES_NANOS;
-        while (acceptOne() || (!listener.isQueueEmpty() && System.nanoTime() - untilNanos < 0)) {}
+        int left = 2 * ListeningSocket.ACCEPT_QUEUE; // In case some still get through.
+        while (left-- > 0 && (acceptOne() || (!listener.isQueueEmpty() && System.nanoTime() - untilNanos < 0))) {}
         Libc.close(fd());
         sockets.close();
     }
@@ -97,6 +100,9 @@ public final class Acceptor {
         int fd = Libc.accept(fd());
         if (fd >= 0) {
             failing = false;
+            if (stopping) {
+                ListeningSocket.hearEveryPacket(fd);
+            }
             var socket = new ClientSocket(fd, open, tls == null ? null : new Records(tls), sockets, earliestNanos);
             open.add(socket);
             next.accept(socket);

@@ -23,6 +23,9 @@ public final class ClientSocket {
     /** A read this large may have left bytes with a sender whose window had closed. */
     private static final int BACKED_UP_BYTES = 48 * 1024;
 
+    /** Two padded alerts, which is less than any notice. */
+    private static final int TLS_FAREWELL_BYTES = 96;
+
     private static final int MOST_RESENT_BYTES = 256 * 1024;
     private static final byte[] NONE = {};
 
@@ -79,6 +82,11 @@ public final class ClientSocket {
     /** Says that the end of the input lies behind its bytes, so that no further change will announce it. */
     public void expectEnd() {
         endExpected = true;
+    }
+
+    /** Whether more waits to be read than a client sends as it leaves. */
+    public boolean hasMoreThanItsEnd() {
+        return Libc.unreadBytes(fd) > (tls == null ? 0 : TLS_FAREWELL_BYTES);
     }
 
     /** Has the polls report only that the client has left, and not the input that waits. */
