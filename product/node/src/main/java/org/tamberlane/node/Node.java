@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -80,10 +81,17 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> LOG_QUEUE.awaitWritten(LAST_LINES_LIMIT), "last-lines"));
         FleetConfig fleet = options.readConfig();
         C self = find.apply(fleet, options.name());
-        Node<C> node = new Node<>(options.configFile(), fleet, self);
-        Service service = starter.start(node);
-        node.serve();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> node.drainAndExit(service), "stop"));
+        var drain = new CompletableFuture<Runnable>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(self.role(), drain), "stop"));
+        Node<C> node;
+        try {
+            node = new Node<>(options.configFile(), fleet, self);
+            Service service = starter.start(node);
+            node.serve();
+            drain.complete(() -> node.drainAndExit(service));
+        } finally {
+            drain.complete(() -> {}); // A start that failed keeps its exit status.
+        }
         LOG.info(
                 "Started {} {} in {}, with status pages on {}",
                 self.role(),
@@ -185,9 +193,12 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         dataDirLock.close();
     }
 
-    private void drainAndExit(Service service) {
-        LOG.info("Draining");
-        readiness.startDraining();
+    /** A bidder takes wins before its start has ended, so it finishes that and drains. The others have nothing to hand over yet. */
+    private static void stop(Role role, CompletableFuture<Runnable> drain) {
+        if (!drain.isDone() && role != Role.BIDDER) {
+            LOG.info("Stopped while starting");
+            halt(EXIT_STATUS.get());
+        }
         Thread.ofPlatform().daemon().start(() -> {
             try {
                 Thread.sleep(DRAIN_LIMIT);
@@ -196,6 +207,12 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
                 Thread.currentThread().interrupt();
             }
         });
+        drain.join().run();
+    }
+
+    private void drainAndExit(Service service) {
+        LOG.info("Draining");
+        readiness.startDraining();
         try {
             service.drain();
             links.close();
