@@ -2,6 +2,7 @@ package org.tamberlane.bidder;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -10,6 +11,7 @@ import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
+import org.tamberlane.bidder.fleet.KeyCheck;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
@@ -39,6 +41,7 @@ final class Bidder implements Service {
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
     private final CampaignIndexer campaigns;
+    private final KeyCheck keys;
     private final Uplink uplink;
     private final HttpListener listener;
     private final CurrentSettings settings;
@@ -47,8 +50,9 @@ final class Bidder implements Service {
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
-        var keys = new KeyRecord(node.self().dataDir());
-        keys.update(node.fleet().signing().keys());
+        var wrongKey = new CompletableFuture<UserError>();
+        keys = new KeyCheck(
+                new KeyRecord(node.self().dataDir()), node.fleet().signing().keys(), wrongKey::complete);
         settings = new CurrentSettings(Settings.of(node.fleet(), region));
         node.onReload(fleet -> {
             Settings next = Settings.of(fleet, region);
@@ -58,7 +62,11 @@ final class Bidder implements Service {
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
-        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
+        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys);
+        var _ = wrongKey.thenAccept(problem -> {
+            uplink.returnLeases();
+            Node.drainAndFail(problem);
+        });
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
         var meters = new Meters(node.metrics());
@@ -70,6 +78,7 @@ final class Bidder implements Service {
                             settings,
                             new BidEndpoint(parts, threads.getAndIncrement()),
                             uplink.committers(),
+                            keys::hasPassed,
                             answers,
                             meters));
         } catch (IOException e) {
@@ -101,7 +110,7 @@ final class Bidder implements Service {
 
     /** Once loaded, it stays so through edits, and through the outage of some shards. */
     private boolean isLoaded() {
-        if (uplink.isUpToDate() && campaigns.isIndexed()) {
+        if (keys.hasPassed() && uplink.isUpToDate() && campaigns.isIndexed()) {
             loaded = true;
             campaigns.pace();
         }

@@ -98,7 +98,8 @@ final class BrokerService implements Service {
                 .callback(counter -> counter.call((double) openedLeases))
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
-                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
+                Reporter.startForBroker(node, ledgers::broadcast),
+                new KeyWitness(bidders.accepting(broker::fromBidder), System::nanoTime));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet());
         node.onReload(this::dial);

@@ -210,6 +210,7 @@ public final class Rehearsal {
                         new CurrentSettings(settings),
                         new BidEndpoint(parts, 0),
                         List.of(ledger.committer()),
+                        () -> true,
                         answers,
                         meters));
     }

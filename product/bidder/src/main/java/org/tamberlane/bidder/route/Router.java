@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -53,11 +54,12 @@ public final class Router implements RequestHandler {
             Supplier<Settings> latestSettings,
             BidEndpoint bids,
             List<NoticeCommitter> committersByShard,
+            BooleanSupplier trustsKeys,
             Answers answers,
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
-        notices = new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, meters);
+        notices = new NoticeEndpoint(committersByShard, trustsKeys, answers, bids::isPastWindow, meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);

@@ -23,20 +23,26 @@ public final class KeyRecord {
         folder = dataDir.resolve("signing-keys-v1");
     }
 
+    /** Those of the keys that it does not have yet. It throws {@link UserError} if one has changed. */
+    public List<SigningKey> unrecorded(List<SigningKey> keys) {
+        Set<String> recorded = names();
+        for (SigningKey key : keys) {
+            if (!recorded.contains(nameOf(key))
+                    && recorded.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {
+                throw new UserError(key.secret().setting() + ": key " + key.id()
+                        + " had another value when this bidder last ran, and this one would refuse the wins of"
+                        + " earlier bids. Put the old value back, and add the new one under a new id. If the old"
+                        + " one has long been out of use, delete " + folder);
+            }
+        }
+        return keys.stream().filter(key -> !recorded.contains(nameOf(key))).toList();
+    }
+
     /** Records these keys and forgets all others. If one has changed, it throws {@link UserError} and does neither. */
     public void update(List<SigningKey> keys) {
-        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-            Set<String> recorded =
-                    files.map(file -> file.getFileName().toString()).collect(toSet());
-            for (SigningKey key : keys) {
-                if (!recorded.contains(nameOf(key))
-                        && recorded.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {
-                    throw new UserError(key.secret().setting() + ": key " + key.id()
-                            + " had another value when this bidder last ran, and this one would refuse the wins of"
-                            + " earlier bids. Put the old value back, and add the new one under a new id. If the old"
-                            + " one has long been out of use, delete " + folder);
-                }
-            }
+        var _ = unrecorded(keys);
+        Set<String> recorded = names();
+        try {
             for (SigningKey key : keys) {
                 if (!recorded.remove(nameOf(key))) {
                     Files.createFile(folder.resolve(nameOf(key)));
@@ -45,6 +51,14 @@ public final class KeyRecord {
             for (String retired : recorded) {
                 Files.delete(folder.resolve(retired));
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Set<String> names() {
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            return files.map(file -> file.getFileName().toString()).collect(toSet());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

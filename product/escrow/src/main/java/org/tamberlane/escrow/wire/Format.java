@@ -103,6 +103,9 @@ public final class Format {
     /** A majority that keeps to an earlier date takes the shard back to it, however far. */
     public static final int DATE_RETURNS = 6;
 
+    /** Bidders tell brokers their signing keys' fingerprints, and a new one compares its own. */
+    public static final int SHARED_FINGERPRINTS = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 

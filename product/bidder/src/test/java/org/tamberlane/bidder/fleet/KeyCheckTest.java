@@ -1,0 +1,94 @@
+package org.tamberlane.bidder.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.bidder.settings.KeyRecord;
+import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.token.KeyFrame;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.Secret;
+import org.tamberlane.node.config.SigningKey;
+import org.tamberlane.node.link.Link;
+
+class KeyCheckTest {
+    @TempDir
+    Path dataDir;
+
+    private final List<UserError> refusals = new ArrayList<>();
+    private final Line broker = new Line();
+
+    @Test
+    void aFreshBidderWithAnotherValueIsRefusedAndStartsOnceItIsPutRight() {
+        KeyCheck wrong = start("marlin", Format.NEWEST);
+        assertThat(broker.sent).containsExactly(frame("marlin", false));
+        wrong.heard(frame("swordfish", true));
+        assertThat(wrong.hasPassed()).isFalse();
+        assertThat(refusals).hasSize(1);
+
+        KeyCheck right = start("swordfish", Format.NEWEST);
+        assertThat(right.hasPassed()).isFalse();
+        right.heard(frame("swordfish", true));
+        assertThat(right.hasPassed()).isTrue();
+        assertThat(broker.sent.getLast()).isEqualTo(frame("swordfish", true));
+    }
+
+    @Test
+    void aBidderThatHasRunWithAValueIsNotStoppedByAnother() {
+        start("swordfish", Format.NEWEST).heard(new KeyFrame(List.of(), true));
+
+        KeyCheck again = start("swordfish", Format.NEWEST);
+        again.heard(frame("marlin", true));
+
+        assertThat(again.hasPassed()).isTrue();
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void brokersThatMayBeOlderAreToldNothingUntilTheUpgrade() {
+        KeyCheck check = start("swordfish", Format.SHARED_FINGERPRINTS - 1);
+        assertThat(check.hasPassed()).isTrue();
+        assertThat(broker.sent).isEmpty();
+
+        check.permitted(broker, Format.SHARED_FINGERPRINTS);
+        assertThat(broker.sent).containsExactly(frame("swordfish", true));
+    }
+
+    private KeyCheck start(String value, int format) {
+        var check = new KeyCheck(new KeyRecord(dataDir), List.of(new SigningKey(1, Secret.of(value))), refusals::add);
+        check.opened(broker);
+        check.permitted(broker, format);
+        return check;
+    }
+
+    private static KeyFrame frame(String value, boolean vouches) {
+        return new KeyFrame(List.of(new KeyFrame.Key(1, new SigningKey(1, Secret.of(value)).fingerprint())), vouches);
+    }
+
+    private static final class Line implements Link {
+        final List<KeyFrame> sent = new ArrayList<>();
+
+        @Override
+        public boolean send(byte[] frame) {
+            return sent.add(KeyFrame.decode(frame));
+        }
+
+        @Override
+        public void close() {}
+
+        @Override
+        public Role role() {
+            return Role.BROKER;
+        }
+
+        @Override
+        public String peer() {
+            return "peer";
+        }
+    }
+}
