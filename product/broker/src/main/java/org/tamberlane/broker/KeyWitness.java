@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.token.KeyFrame;
-import org.tamberlane.escrow.token.KeyFrame.Key;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
 
@@ -18,8 +17,8 @@ final class KeyWitness implements LinkListener {
 
     private final LinkListener rest;
     private final LongSupplier clockNanos;
-    private final Map<Link, List<Key>> keysByLink = new HashMap<>();
-    private final Map<Key, Long> leftNanosByKey = new HashMap<>();
+    private final Map<Link, List<KeyFrame.Key>> keysByLink = new HashMap<>();
+    private final Map<KeyFrame.Key, Long> leftNanosByKey = new HashMap<>();
 
     KeyWitness(LinkListener rest, LongSupplier clockNanos) {
         this.rest = rest;
@@ -38,7 +37,7 @@ final class KeyWitness implements LinkListener {
             return;
         }
         KeyFrame told = KeyFrame.decode(frame);
-        List<Key> before = keysByLink.remove(link);
+        List<KeyFrame.Key> before = keysByLink.remove(link);
         if (before != null) {
             // A key that has been retired frees its id.
             before.stream().filter(key -> !told.keys().contains(key)).forEach(leftNanosByKey::remove);
@@ -57,7 +56,7 @@ final class KeyWitness implements LinkListener {
 
     @Override
     public void closed(Link link) {
-        List<Key> keys = keysByLink.remove(link);
+        List<KeyFrame.Key> keys = keysByLink.remove(link);
         if (keys != null) {
             keys.forEach(key -> leftNanosByKey.put(key, clockNanos.getAsLong()));
         }

@@ -6,13 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.token.KeyFrame;
-import org.tamberlane.escrow.token.KeyFrame.Key;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Link;
 
 class KeyWitnessTest {
-    private static final Key OLD = new Key(1, "old");
-    private static final Key NEW = new Key(1, "new");
+    private static final KeyFrame.Key OLD = new KeyFrame.Key(1, "old");
+    private static final KeyFrame.Key NEW = new KeyFrame.Key(1, "new");
 
     private long nowNanos;
     private final KeyWitness witness = new KeyWitness((_, _) -> {}, () -> nowNanos);
@@ -34,12 +33,12 @@ class KeyWitnessTest {
     void aRetiredKeyFreesItsId() {
         var first = new Line();
         assertThat(isContradicted(first, OLD)).isFalse();
-        assertThat(isContradicted(first, new Key(2, "next"))).isFalse();
+        assertThat(isContradicted(first, new KeyFrame.Key(2, "next"))).isFalse();
 
         assertThat(isContradicted(new Line(), NEW)).isFalse();
     }
 
-    private boolean isContradicted(Line bidder, Key key) {
+    private boolean isContradicted(Line bidder, KeyFrame.Key key) {
         witness.received(bidder, new KeyFrame(List.of(key), false).encode());
         return bidder.sent.getLast().contradicts(key);
     }

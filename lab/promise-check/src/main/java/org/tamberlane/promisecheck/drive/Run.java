@@ -75,7 +75,7 @@ public final class Run {
     }
 
     /** A win that got only 503 is promised to come on record, and replicas that are read meanwhile would differ. */
-    private static void awaitEmptySpools(Cluster cluster, History history) throws InterruptedException {
+    private static void awaitEmptySpools(Cluster cluster, History history) throws IOException, InterruptedException {
         long from = History.now();
         for (Node bidder : cluster.nodes("bidder")) {
             while (Cluster.gauge(bidder, "tamberlane_bidder_spool_bytes") > 0

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -55,7 +56,7 @@ final class Spool {
         final Path file;
         final AtomicLong length;
         volatile Condition condition = Condition.SOUND;
-        volatile int failedReads;
+        final AtomicInteger failedReads = new AtomicInteger();
 
         Segment(Path file, long length) {
             this.file = file;
@@ -197,8 +198,7 @@ final class Spool {
             }
         }
         if (failure != null) {
-            segment.failedReads = segment.failedReads + 1;
-            if (segment.failedReads < MOST_FAILED_READS) {
+            if (segment.failedReads.incrementAndGet() < MOST_FAILED_READS) {
                 throw failure;
             }
             if (!anyRead) {

@@ -46,7 +46,7 @@ class DrainRouteTest {
 
         List<NoticeOutcome> outcomes = new ArrayList<>();
         for (int step = 0; step < 50; step++) {
-            long nowNanos = step * 100 * Terms.NANOS_PER_MILLI;
+            long nowNanos = step * 100L * Terms.NANOS_PER_MILLI;
             var bid = new Bid(0, 1, 1, 20_000, 1, 0, step, 1_000, 1_000, 1_000_000, 0, "x", "c", "r", "1");
             shard.committer().submit(new Notice(Notice.Kind.WIN, bid, 1_000, 0), (_, given) -> outcomes.add(given), 0);
             shard.tick(nowNanos);
