@@ -1,0 +1,13 @@
+# Drains lost wins without privileges, and at the start
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** Under its systemd unit a draining bidder reset connections whose wins had arrived. One that got SIGTERM just after its port opened exited 143 with no drain.
+
+**Cause.** Linux refuses `SO_ATTACH_FILTER` on TCP without `CAP_NET_ADMIN`, and the result was not checked, so connections joined the queue until the close. The shutdown hook was added after the port had opened.
+
+**Fix.** If the filter is refused, the listener demands a time to live of 255, which needs no privilege. A neighbour that sends with 255 still gets through, so the filter stays first and the last loop is bounded. The hook is added before the node opens. A bidder finishes its start and drains, and the other roles exit 0 at once.
+
+**Tests.** `ListeningSocketTest` and `StopAtStartTest`.
+
+**Cost.** None.

@@ -1,0 +1,17 @@
+# A killed bidder lost the wins of its last seconds
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** With the broker down, 20 of 20 wins were lost when the bidder was killed 1.5 s after they came.
+
+**Cause.** Nothing was written until a win had waited 2.5 to 7 s.
+
+**Fix.** `RecentWins` hands each batch to a thread that appends it, as packed, to a page with no sync. A page goes once its wins are committed or spooled. The next start renames what is left into the spool. The simulator's disks do the same, so every crash there replays wins.
+
+Pages were at first removed only in a tick. A kill just after a spool write then left two copies, and `ClaimSenderTest` showed the claims doubled. They now go as the write ends. A page that is only partly spooled can still repeat half a second of wins.
+
+A memory-mapped ring written by the request threads would close the last 100 ms, but a full or stalled disk would then crash or stall the threads that bid. Even so a kill can come between the kernel's acknowledgement and the first write.
+
+**Tests.** `SickDiskTest.aKillLosesNoWinThatWasTakenEvenIfSyncsAreSlow` and `NoticeCommitterTest.aWinOutlastsAKillFromTheTickThatTakesIt`.
+
+**Cost.** One more thread for each shard, and an unsynced append for each batch. It was not timed. An older build passes over `*.recent` files.
