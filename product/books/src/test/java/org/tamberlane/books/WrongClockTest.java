@@ -86,6 +86,37 @@ class WrongClockTest {
     }
 
     @Test
+    void oneSlowClockAndTwoLostReplicasDoNotStopTheDate() {
+        story.wall("2027-01-04T23:59:00Z");
+        reportWithoutTwo(0, 30, -3_600);
+        story.restart();
+        reportWithoutTwo(30, 59, -3_600);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        reportWithoutTwo(59, 61, -3_600);
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+    }
+
+    @Test
+    void oneFastClockAndTwoLostReplicasStartNoDayEarly() {
+        story.wall("2027-01-04T23:59:00Z");
+        reportWithoutTwo(0, 59, 3_600);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        reportWithoutTwo(59, 60, 3_600);
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+    }
+
+    /** Three replicas report each second after 23:59, one of them with an error. */
+    private void reportWithoutTwo(int afterSecond, int lastSecond, int errorSeconds) {
+        for (int second = afterSecond + 1; second <= lastSecond; second++) {
+            Instant now = Instant.parse("2027-01-04T23:59:00Z").plusSeconds(second);
+            story.pass(1_000);
+            story.wall("a", now.plusSeconds(errorSeconds).toString());
+            story.wall("b", now.toString());
+            story.wall("c", now.toString());
+        }
+    }
+
+    @Test
     void booksFoundedOnAFalseDateComeBackAtOnceWhileTheyAreEmpty() {
         var empty = new Story();
         empty.wall(LAST_MONTH);

@@ -90,6 +90,9 @@ public final class ShardState {
                 if (step.fromMillis() == timeline.ledgerMillis()) {
                     long millis = Math.min(step.byMillis(), Command.Step.LONGEST_MILLIS);
                     timeline.wallClock.step(millis);
+                    if (timeline.format() >= Format.SILENT_CLOCKS_RUN) {
+                        timeline.wallClock.ageReports(millis);
+                    }
                     advance(millis);
                     campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
                     if (timeline.format() >= Format.RECORDS) {

@@ -11,7 +11,8 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The latest wall time that a majority of replicas has reached: their median, with a silent replica counted as slow. A
+ * The latest wall time that a majority of replicas has reached: their median. A silent replica's last report runs on
+ * with ledger time, which is never fast, so the living need not all be right. A
  * minority of wrong clocks can't move it outside the right ones. It goes back only when a majority says that it is well
  * ahead, and names a time that ledger time does not rule out. That rests on the first time, which may have been wrong
  * too, so an earlier one replaces it once it has lasted longer.
@@ -26,7 +27,13 @@ final class WallClock {
     /** However young the books are, clocks that fall behind for less than this move no money to an earlier date. */
     private static final long LEAST_DISPUTE_MILLIS = 600_000;
 
+    /** Replicas report every second. */
+    private static final long SILENT_MILLIS = 2_000;
+
     private final NavigableMap<String, Long> millisByReplica = new TreeMap<>();
+
+    /** The ledger time since each replica's last report, where there has been any. */
+    private final NavigableMap<String, Long> ageByReplica = new TreeMap<>();
 
     /** Those whose latest report was well behind when it came. */
     private final NavigableSet<String> objecting = new TreeSet<>();
@@ -58,6 +65,16 @@ final class WallClock {
     void step(long byMillis) {
         reachedMillis = Math.min(reachedMillis + byMillis, millis + errorMillis);
         disputedMillis += isDisputed ? byMillis : 0;
+    }
+
+    void ageReports(long byMillis) {
+        millisByReplica.keySet().forEach(replica -> ageByReplica.merge(replica, byMillis, Long::sum));
+    }
+
+    /** The first step after a report may have begun before it, and so does not count. */
+    private long leastMillisOf(String replica, long reportedMillis) {
+        long ageMillis = ageByReplica.getOrDefault(replica, 0L);
+        return ageMillis > SILENT_MILLIS ? reportedMillis + ageMillis - Command.Step.LONGEST_MILLIS : reportedMillis;
     }
 
     /**
@@ -94,8 +111,11 @@ final class WallClock {
     boolean report(Command.WallTime time, boolean isFinal) {
         millisByReplica.put(time.replica(), time.wallMillis());
         millisByReplica.keySet().retainAll(time.members());
+        ageByReplica.remove(time.replica());
+        ageByReplica.keySet().retainAll(time.members());
         int majority = time.members().size() / 2 + 1;
-        List<Long> latestFirst = millisByReplica.values().stream()
+        List<Long> latestFirst = millisByReplica.entrySet().stream()
+                .map(report -> leastMillisOf(report.getKey(), report.getValue()))
                 .sorted(Comparator.reverseOrder())
                 .toList();
         if (latestFirst.size() >= majority) {
@@ -120,19 +140,25 @@ final class WallClock {
     }
 
     void write(WireWriter out) {
-        out.number(millis)
-                .list(
-                        millisByReplica.entrySet(),
-                        (item, report) -> item.text(report.getKey()).number(report.getValue()));
+        write(millisByReplica, out.number(millis));
         out.number(reachedMillis).list(objecting, WireWriter::text);
         out.number(errorMillis).number(disputedMillis).flag(isDisputed).list(disputing, WireWriter::text);
+        write(ageByReplica, out);
+    }
+
+    private static void write(NavigableMap<String, Long> byReplica, WireWriter out) {
+        out.list(byReplica.entrySet(), (item, each) -> item.text(each.getKey()).number(each.getValue()));
+    }
+
+    private static void read(NavigableMap<String, Long> byReplica, WireReader in) {
+        for (int left = in.index(); left > 0; left--) {
+            byReplica.put(in.text(), in.number());
+        }
     }
 
     void read(WireReader in) {
         millis = in.amount();
-        for (int left = in.index(); left > 0; left--) {
-            millisByReplica.put(in.text(), in.number());
-        }
+        read(millisByReplica, in);
         reachedMillis = in.more() ? in.amount() : millis;
         if (in.more()) {
             objecting.addAll(in.list(WireReader::text));
@@ -142,6 +168,9 @@ final class WallClock {
             disputedMillis = in.amount();
             isDisputed = in.flag();
             disputing.addAll(in.list(WireReader::text));
+        }
+        if (in.more()) {
+            read(ageByReplica, in);
         }
     }
 }

@@ -106,6 +106,12 @@ public final class Format {
     /** Bidders tell brokers their signing keys' fingerprints, and a new one compares its own. */
     public static final int SHARED_FINGERPRINTS = 6;
 
+    /** The last wall time of a silent replica runs on with ledger time. */
+    public static final int SILENT_CLOCKS_RUN = 6;
+
+    /** A refused notice counts once for each time that its exchange sent it. */
+    public static final int REFUSED_ONCE = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 
