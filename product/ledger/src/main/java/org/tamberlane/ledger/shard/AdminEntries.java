@@ -34,6 +34,7 @@ final class AdminEntries {
     private final Queue<Waiting> large = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isFirstSinceTaken = new AtomicBoolean(true);
     private long takenNanos = System.nanoTime() - QUIET_NANOS;
+    private boolean holdsEdits;
 
     AdminEntries(ShardBooks books, Runnable wake) {
         this.books = books;
@@ -51,10 +52,15 @@ final class AdminEntries {
         return waiting.result;
     }
 
+    /** While they are held, edits are neither due nor taken. */
+    void holdEdits(boolean hold) {
+        holdsEdits = hold;
+    }
+
     /** When waiting edits are due an entry of their own, if that is before {@code latestNanos}. */
     long dueNanos(long latestNanos) {
-        long dueNanos = large.isEmpty() ? takenNanos + QUIET_NANOS : takenNanos;
-        return (small.isEmpty() && large.isEmpty()) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
+        long dueNanos = isReady(large) ? takenNanos : takenNanos + QUIET_NANOS;
+        return !(isReady(small) || isReady(large)) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
     }
 
     /** Empty, or one command that needs an entry of its own. */
@@ -64,7 +70,7 @@ final class AdminEntries {
 
     /** Empty unless the edits are due, or have an entry to join. */
     List<Waiting> takeSmall(boolean haveAnEntry, long nowNanos) {
-        if (small.isEmpty() || (!haveAnEntry && nowNanos - takenNanos < QUIET_NANOS)) {
+        if (!isReady(small) || (!haveAnEntry && nowNanos - takenNanos < QUIET_NANOS)) {
             return List.of();
         }
         isFirstSinceTaken.set(true);
@@ -94,9 +100,14 @@ final class AdminEntries {
         }
     }
 
+    private boolean isReady(Queue<Waiting> queue) {
+        Waiting next = queue.peek();
+        return next != null && !(holdsEdits && next.command instanceof Command.Edit);
+    }
+
     private List<Waiting> take(Queue<Waiting> queue, int most) {
         List<Waiting> sound = new ArrayList<>();
-        while (sound.size() < most && !queue.isEmpty()) {
+        while (sound.size() < most && isReady(queue)) {
             Waiting next = queue.remove();
             books.withBooks(now -> CommandCheck.whyRefused(next.command, now.state()))
                     .ifPresentOrElse(reason -> next.result.complete(new Result.Refused(reason)), () -> sound.add(next));

@@ -63,7 +63,7 @@ public final class ShardLeader {
 
     private record Received(String peer, Message message) {}
 
-    private record Office(long term, Leader leader) {}
+    private record Office(long term, Leader leader, DateWait dateWait) {}
 
     public ShardLeader(
             ShardBooks books, ReplicatedLog<List<Result>> log, LeaderOutbox brokers, DoubleConsumer commitSeconds) {
@@ -142,9 +142,12 @@ public final class ShardLeader {
             return;
         }
 
+        long booksMillis = books.withBooks(now -> now.state().timeline().wallMillis());
+        adminEntries.holdEdits(held.dateWait().isOn(booksMillis, System.currentTimeMillis(), System.nanoTime()));
         append(held, adminEntries.takeLarge(), List.of());
         List<Command> own = books.withBooks(_ -> nextEntry(held));
         append(held, adminEntries.takeSmall(!own.isEmpty(), System.nanoTime()), own);
+        held.dateWait().appended(own);
         nextTickNanos = adminEntries.dueNanos(nextTickNanos);
     }
 
@@ -215,7 +218,9 @@ public final class ShardLeader {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
             long nowNanos = System.nanoTime();
             office = books.withBooks(now -> new Office(
-                    term, new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos)));
+                    term,
+                    new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos),
+                    new DateWait(nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             OptionalLong wallMillis = restoreClock.read(
                     List.copyOf(wallTimeByReplica.values()),
