@@ -42,6 +42,7 @@ final class Outcomes {
     final KnownWins known;
     final PastHorizons horizons = new PastHorizons();
     private final NavigableMap<Long, SortedMap<String, Long>> refusalsByUtcDay = new TreeMap<>();
+    private final RecentRefusals recentRefusals = new RecentRefusals();
     private final Timeline timeline;
     private final CampaignTable campaigns;
     private final Charges charges;
@@ -113,6 +114,9 @@ final class Outcomes {
         if (book == null || ((pastHorizon || day == null) && !isOwedRecord(notice))) {
             refuse(notice, book);
             return Receipt.GONE;
+        }
+        if (notice.isForwarded()) {
+            withdrawRefusal(notice, book);
         }
         if (!pastHorizon && won.add(notice)) {
             recordWin(notice, book, day, true, winLog);
@@ -216,6 +220,7 @@ final class Outcomes {
                                 .text(each.exchange())
                                 .number(each.notices()));
         writtenOff.write(out);
+        recentRefusals.write(out);
     }
 
     void read(WireReader in) {
@@ -226,6 +231,9 @@ final class Outcomes {
         if (in.more()) {
             writtenOff = Totals.read(in);
         }
+        if (in.more()) {
+            recentRefusals.read(in);
+        }
     }
 
     private boolean winsLast() {
@@ -234,11 +242,15 @@ final class Outcomes {
 
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since. */
     private boolean isOwedRecord(NoticeFields notice) {
+        return notice.isForwarded() && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice);
+    }
+
+    private boolean wasTakenInTime(NoticeFields notice) {
         long ageMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS - notice.stampMillis();
         long horizonMillis = winsLast()
                 ? horizons.longestSince(notice.stampMillis(), timeline.settings())
                 : timeline.settings().horizonMillis();
-        return notice.isForwarded() && notice.kind() != Notice.Kind.FINAL_LOSS && ageMillis <= horizonMillis;
+        return ageMillis <= horizonMillis;
     }
 
     /** The bid's day, if that is open. Books that were restored since the bid may never have had it. */
@@ -392,11 +404,16 @@ final class Outcomes {
     }
 
     private void refuse(NoticeFields notice, @Nullable CampaignBook book) {
+        long today = timeline.wallMillis() / DAY_MILLIS;
+        if (timeline.format() >= Format.REFUSED_ONCE
+                && notice.taker() != 0
+                && (isStrayCopy(notice, book) || !recentRefusals.add(notice, today))) {
+            return;
+        }
         if (book != null) {
             book.beforeChange();
             book.refusedNotices++;
         }
-        long today = timeline.wallMillis() / DAY_MILLIS;
         SortedMap<String, Long> refusals = refusalsOn(today);
         refusals.merge(
                 countedUnder(notice, refusals.size() < MOST_EXCHANGES || refusals.containsKey(notice.exchange())),
@@ -408,6 +425,27 @@ final class Outcomes {
             // By count and not by date, which a wrong clock could move past all of them.
             refusalsByUtcDay.pollFirstEntry();
         }
+    }
+
+    /** Whether it came in time and was held up on the way, while its win went on record by another. */
+    private boolean isStrayCopy(NoticeFields notice, @Nullable CampaignBook book) {
+        return book != null && wasTakenInTime(notice) && known.get(notice) != null;
+    }
+
+    /** A copy that was held up may have been counted before its bidder's spool brought the win. */
+    private void withdrawRefusal(NoticeFields notice, CampaignBook book) {
+        long day = recentRefusals.remove(notice);
+        if (day == RecentRefusals.UNKNOWN) {
+            return;
+        }
+        book.beforeChange();
+        book.refusedNotices = Math.max(0, book.refusedNotices - 1);
+        refusalsByUtcDay.computeIfPresent(day, (_, counts) -> {
+            counts.computeIfPresent(
+                    countedUnder(notice, counts.containsKey(notice.exchange())),
+                    (_, count) -> count > 1 ? count - 1 : null);
+            return counts.isEmpty() ? null : counts;
+        });
     }
 
     private String countedUnder(NoticeFields notice, Day day) {
