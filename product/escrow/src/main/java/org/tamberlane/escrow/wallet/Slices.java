@@ -7,6 +7,7 @@ import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
 import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
 import static org.tamberlane.escrow.wallet.Slice.LARGE_MISS;
+import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
 import static org.tamberlane.escrow.wallet.Slice.MISSES;
 import static org.tamberlane.escrow.wallet.Slice.REVISION;
 
@@ -56,8 +57,9 @@ final class Slices {
                 return Permit.REFUSED;
             }
         }
-        if (nanoUsd > page[start + BID] && nanoUsd > page[start + LARGE_MISS]) {
-            page[start + LARGE_MISS] = nanoUsd;
+        if (nanoUsd > page[start + BID]) {
+            page[start + LARGE_MISS] = Math.max(page[start + LARGE_MISS], nanoUsd);
+            page[start + LARGE_MISSES]++;
         }
         page[start + MISSES]++;
         touch(row);
