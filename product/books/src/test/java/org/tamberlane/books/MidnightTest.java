@@ -90,6 +90,24 @@ class MidnightTest {
         assertThat(chargedAndHeld(TUESDAY)).containsExactly(0L, 10L);
     }
 
+    @Test
+    void aCampaignThatSpentTheOldDayGetsTheNewOnesMoneyAtOnce() {
+        broker.want(10);
+        IntStream.range(0, 9).forEach(_ -> story.win(broker.bid(), 1));
+        story.wall("2027-01-04T23:59:55Z");
+        Bid last = bidAt(MIDNIGHT - 1);
+        broker.renew();
+        story.wall("2027-01-05T00:00:00Z");
+        story.restart();
+
+        assertThat(story.holder().want(5).granted).isEqualTo(5);
+        assertThat(broker.want(14).granted).as("to a holder of the old listing").isEqualTo(10);
+        assertThat(chargedAndHeld(MONDAY)).containsExactly(9L, 1L);
+        story.win(last, 1);
+        assertThat(chargedAndHeld(MONDAY)).containsExactly(10L, 0L);
+        assertThat(chargedAndHeld(TUESDAY)).containsExactly(0L, 5L);
+    }
+
     /** A broker may lend new money to a dead bidder, and then report it as used under that bidder's last stamp. */
     @Test
     void newMoneyThatLapsesEarlyLeavesTheOldDaysBidsCovered() {

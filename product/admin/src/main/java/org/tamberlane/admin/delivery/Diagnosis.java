@@ -3,6 +3,7 @@ package org.tamberlane.admin.delivery;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +32,7 @@ final class Diagnosis {
     private final List<String> stoppedExchanges = new ArrayList<>();
 
     Diagnosis(Situation situation, Campaign campaign, FleetConfig fleet, List<NodeReport> liveBidders) {
-        checkSchedule(campaign, Instant.ofEpochMilli(situation.wallMillis()));
+        checkSchedule(campaign, situation.allHours().zone(), Instant.ofEpochMilli(situation.wallMillis()));
         checkMoney(situation);
         Targeting targeting = campaign.offer().targeting();
         check(
@@ -66,7 +67,7 @@ final class Diagnosis {
                         .formatted(situation.delaySeconds()));
     }
 
-    private void checkSchedule(Campaign campaign, Instant now) {
+    private void checkSchedule(Campaign campaign, ZoneRules zone, Instant now) {
         Offer offer = campaign.offer();
         String status = Json.name(campaign.status());
         check(campaign.status() != Campaign.Status.ACTIVE, status, "It is " + status + ".");
@@ -78,7 +79,7 @@ final class Diagnosis {
                 offer.endTime() != null && !now.isBefore(offer.endTime()),
                 "ended",
                 "It ended at " + offer.endTime() + ".");
-        OffsetDateTime local = now.atOffset(offer.zoneRules().getOffset(now));
+        OffsetDateTime local = now.atOffset(zone.getOffset(now));
         int hour = (local.getDayOfWeek().getValue() - 1) * 24 + local.getHour();
         List<Integer> hours = offer.targeting().hoursOfWeek();
         check(

@@ -58,7 +58,7 @@ public final class BiddingHours {
                     book.terms().pacing() == Campaign.Pacing.FLIGHT
                             ? book.terms().endMillis()
                             : endMillis,
-                    book.zone().rules(),
+                    book.hoursZone().rules(),
                     List.of());
         }
 

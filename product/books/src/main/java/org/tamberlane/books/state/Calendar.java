@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.tamberlane.books.history.History;
 import org.tamberlane.escrow.wire.Format;
 
@@ -28,6 +29,7 @@ final class Calendar {
     private final Claimants claimants;
     private final List<CampaignBook> books;
     private final Lister lister;
+    private final Consumer<CampaignBook> onDayEnd;
 
     /** The ends of the days whose bidders have not been told of the next. These can't wait their turn once past. */
     private final Times unprepared = new Times();
@@ -53,12 +55,19 @@ final class Calendar {
         }
     }
 
-    Calendar(Timeline timeline, History history, Claimants claimants, List<CampaignBook> books, Lister lister) {
+    Calendar(
+            Timeline timeline,
+            History history,
+            Claimants claimants,
+            List<CampaignBook> books,
+            Lister lister,
+            Consumer<CampaignBook> onDayEnd) {
         this.timeline = timeline;
         this.history = history;
         this.claimants = claimants;
         this.books = books;
         this.lister = lister;
+        this.onDayEnd = onDayEnd;
     }
 
     /** Visits up to this many of the campaigns that are due, and any that would otherwise bid on a day that is over. */
@@ -167,6 +176,7 @@ final class Calendar {
      * date is not over, today runs on until it is.
      */
     private boolean turn(CampaignBook book, long wallMillis) {
+        onDayEnd.accept(book);
         Day ending = book.today();
         Day next = dayAt(book, wallMillis);
         Day tomorrow = book.days.tomorrow();
@@ -184,8 +194,20 @@ final class Calendar {
         } else {
             recall = !sharesDays() || !book.share(next);
         }
+        if (timeline.format() >= Format.FRESH_DAYS && !recall && book.listing.open() && isSpent(book, ending)) {
+            book.recalledDay = ending.epochDay();
+            recall = true;
+        }
         book.days.enter(next, wallMillis, timeline.bidStampMillis());
         return recall;
+    }
+
+    /**
+     * While the old listing's permits run, more money for its generation would need room in the old day. With none there,
+     * and no bid's worth to take from holders, a new generation gets going sooner.
+     */
+    private static boolean isSpent(CampaignBook book, Day ending) {
+        return Math.max(book.freeNanoUsd(ending), book.leasedNanoUsd()) < book.terms.bidNanoUsd();
     }
 
     private static Day dayAt(CampaignBook book, long wallMillis) {

@@ -55,6 +55,13 @@ public final class CampaignBook extends Page {
     /** The wall time that its listing was last brought up to. */
     long listedWallMillis;
 
+    /** The zone in which today began, if the campaign has left it since. */
+    @Nullable
+    String leftZoneName;
+
+    /** Only recalled money can be bid on this epoch day, which is over. Zero for none. */
+    int recalledDay;
+
     private long lifetimeCarries;
 
     private long slowWins;
@@ -92,6 +99,27 @@ public final class CampaignBook extends Page {
 
     public Zone zone() {
         return zones.get(terms.zoneName());
+    }
+
+    /** The zone of today's hours. A new one applies when the day ends. */
+    public Zone hoursZone() {
+        return leftZoneName == null ? zone() : zones.get(leftZoneName);
+    }
+
+    /** Whether bidders must judge its hours by a zone that it has left. */
+    boolean keepsOldHours() {
+        return leftZoneName != null
+                && !CampaignCodec.decodeHoursOfWeek(definition.offer()).isEmpty();
+    }
+
+    /** The definition as bidders get it. */
+    Definition published() {
+        return keepsOldHours()
+                ? new Definition(
+                        definition.sequence(),
+                        number(),
+                        CampaignCodec.withZone(definition.offer(), hoursZone().name()))
+                : definition;
     }
 
     public Listing listing() {
@@ -285,6 +313,7 @@ public final class CampaignBook extends Page {
             return false;
         }
         IntStream.of(current).forEach(account -> table.moveTo(account, next));
+        recalledDay = 0;
         next.setHeld(held);
         today().sharedNanoUsd = held;
         return true;
@@ -319,7 +348,7 @@ public final class CampaignBook extends Page {
     }
 
     private boolean takesBids(Day earlier) {
-        return timeline.ledgerMillis() <= earlier.sharedUntilStampMillis;
+        return timeline.ledgerMillis() <= earlier.sharedUntilStampMillis && earlier.epochDay() != recalledDay;
     }
 
     void move(Day day, long chargedNanoUsd, long heldNanoUsd) {
@@ -370,8 +399,12 @@ public final class CampaignBook extends Page {
         out.record(days, (item, all) -> all.writeOrder(item))
                 .number(listedWallMillis)
                 .number(lifetimeCarries);
-        if (finalLateWriteOffsNanoUsd > 0) {
+        boolean hasMore = leftZoneName != null || recalledDay != 0;
+        if (finalLateWriteOffsNanoUsd > 0 || hasMore) {
             out.number(finalLateWriteOffsNanoUsd);
+        }
+        if (hasMore) {
+            out.number(recalledDay).text(Objects.requireNonNullElse(leftZoneName, ""));
         }
     }
 
@@ -397,6 +430,11 @@ public final class CampaignBook extends Page {
             book.lifetimeCarries = in.amount();
         }
         book.finalLateWriteOffsNanoUsd = in.more() ? in.amount() : 0;
+        if (in.more()) {
+            book.recalledDay = in.index();
+            String left = in.text();
+            book.leftZoneName = left.isEmpty() ? null : left;
+        }
         return book;
     }
 

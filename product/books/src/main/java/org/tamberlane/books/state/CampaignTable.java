@@ -47,7 +47,7 @@ final class CampaignTable {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
         this.timeline = timeline;
-        this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist);
+        this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist, this::moveHours);
     }
 
     List<CampaignBook> all() {
@@ -141,7 +141,7 @@ final class CampaignTable {
                 .sorted(Comparator.comparingLong(Listing::sequence))
                 .forEach(listings::add);
         books.stream()
-                .map(book -> book.definition)
+                .map(CampaignBook::published)
                 .sorted(Comparator.comparingLong(Definition::sequence))
                 .forEach(definitions::add);
     }
@@ -176,6 +176,10 @@ final class CampaignTable {
         book.beforeChange();
         CampaignTerms before = book.terms;
         Day today = book.today();
+        if (timeline.format() >= Format.HOURS_WAIT) {
+            String hoursZone = book.hoursZone().name();
+            book.leftZoneName = hoursZone.equals(terms.zoneName()) ? null : hoursZone;
+        }
         book.terms = terms;
         recordChange(
                 actor,
@@ -193,7 +197,7 @@ final class CampaignTable {
         if (timeline.format() >= Format.LISTED_PRICES
                 && CampaignCodec.sameButForPrice(offer, book.definition.offer())) {
             book.definition = new Definition(book.definition.sequence(), book.number(), offer);
-            definitions.amend(book.definition);
+            definitions.amend(book.published());
         } else if (!Arrays.equals(offer, book.definition.offer())) {
             define(book, offer);
         }
@@ -223,7 +227,16 @@ final class CampaignTable {
     private void define(CampaignBook book, byte[] offer) {
         offerBytes += offer.length - book.definition.offer().length;
         book.definition = new Definition(++sequence, book.number(), offer);
-        definitions.add(book.definition);
+        definitions.add(book.published());
+    }
+
+    /** Its day has ended, so its hours follow it into its new zone, if it has one. */
+    private void moveHours(CampaignBook book) {
+        boolean keptOldHours = book.keepsOldHours();
+        book.leftZoneName = null;
+        if (keptOldHours) {
+            define(book, book.definition.offer());
+        }
     }
 
     void markScarce(Command.MarkScarce mark) {

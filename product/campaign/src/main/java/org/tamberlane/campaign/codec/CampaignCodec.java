@@ -100,6 +100,21 @@ public final class CampaignCodec {
                 && Arrays.equals(one, in.position(), one.length, other, in.position(), other.length);
     }
 
+    /** The same offer, encoded, in another time zone. */
+    public static byte[] withZone(byte[] offer, String zoneName) {
+        Offer was = decodeOutline(offer);
+        return replaceOutline(
+                offer,
+                new Offer(
+                        was.id(),
+                        was.bidCpm(),
+                        zoneName,
+                        was.startTime(),
+                        was.endTime(),
+                        was.targeting(),
+                        was.creatives()));
+    }
+
     /** An encoded offer's targeting and creatives, under another outline. */
     static byte[] replaceOutline(byte[] offer, Offer outline) {
         var in = new ByteSource(offer);

@@ -112,6 +112,12 @@ public final class Format {
     /** A refused notice counts once for each time that its exchange sent it. */
     public static final int REFUSED_ONCE = 6;
 
+    /** A new time zone moves a campaign's hours only when its day ends. */
+    public static final int HOURS_WAIT = 6;
+
+    /** Money that is granted after midnight, in a new generation, needs no room in the day before. */
+    public static final int FRESH_DAYS = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 
