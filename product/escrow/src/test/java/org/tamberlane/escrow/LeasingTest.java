@@ -11,15 +11,37 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Standing;
+import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.wallet.Permit;
 
 class LeasingTest {
     private final Rig rig = new Rig();
+
+    /** With the main region lost, each edit is held for most of a second before a broker has it from the log. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300, 500})
+    void aBidderFindsAnotherBrokerWhileEditsKeepEveryPermitShort(int millisBetweenEdits) {
+        String dead = rig.wallet.broker();
+        int withoutPermit = 0;
+        for (int millis = 0; millis < 12_000; millis += 100) {
+            if (millis % millisBetweenEdits == 0) {
+                rig.replica.abandon(rig.replica.hold(EditScope.campaign(7), false, rig.nowNanos), rig.nowNanos);
+            }
+            if (millis == 3_000) {
+                rig.lost = hop -> hop.broker().equals(dead);
+            }
+            rig.run(100);
+            withoutPermit += rig.wallet.permit().isValid(rig.nowNanos) ? 0 : 100;
+        }
+        assertThat(withoutPermit).isLessThanOrEqualTo(500);
+    }
 
     @Test
     void aBidStandsReadyAndIsRefilled() {

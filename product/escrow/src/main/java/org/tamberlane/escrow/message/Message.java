@@ -21,8 +21,13 @@ public sealed interface Message {
      * Up: asks for a new lease. A repeat opens another, which expires empty.
      *
      * @param nonce a random number that no other holder sees, which becomes the lease's key
+     * @param stranded from a bidder that is losing its broker, so that even a short permit is worth having
      */
-    record Open(int shard, long nonce, String holder, String region) implements Message {}
+    record Open(int shard, long nonce, String holder, String region, boolean stranded) implements Message {
+        public Open(int shard, long nonce, String holder, String region) {
+            this(shard, nonce, holder, region, false);
+        }
+    }
 
     /**
      * Down: the new lease. It carries no permit yet.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,12 +94,21 @@ public final class PermitPoll {
      * @param loggedNanos when the broker sent the newest renewal whose reply it has applied
      */
     public long untilNanos(long loggedNanos) {
+        return agreedUntilNanos(loggedNanos, Ballot::untilNanos);
+    }
 
+    /** The same, were it not for the edits that replicas hold. */
+    public long heardUntilNanos(long loggedNanos) {
+        return agreedUntilNanos(loggedNanos, ballot -> ballot.askedNanos + PERMIT_NANOS);
+    }
+
+    private long agreedUntilNanos(long loggedNanos, ToLongFunction<Ballot> untilNanos) {
         long best = loggedNanos;
         for (Ballot candidate : ballotByReplica.values()) {
-            long until = candidate.untilNanos();
+            long until = untilNanos.applyAsLong(candidate);
             if (until - best > 0
-                    && isMajority(ballot -> ballot.covers(loggedNanos) && ballot.untilNanos() - until >= 0)) {
+                    && isMajority(
+                            ballot -> ballot.covers(loggedNanos) && untilNanos.applyAsLong(ballot) - until >= 0)) {
                 best = until;
             }
         }

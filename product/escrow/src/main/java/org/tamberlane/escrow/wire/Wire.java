@@ -107,7 +107,11 @@ public final class Wire {
         out.number(message.shard());
         return switch (message) {
             case Open open ->
-                out.choice(Type.OPEN).number(open.nonce()).text(open.holder()).text(open.region());
+                out.choice(Type.OPEN)
+                        .number(open.nonce())
+                        .text(open.holder())
+                        .text(open.region())
+                        .flag(open.stranded());
             case Opened opened ->
                 out.choice(Type.OPENED)
                         .number(opened.nonce())
@@ -153,7 +157,7 @@ public final class Wire {
         int shard = in.index();
         boolean packed = format >= Format.PACKED_MESSAGES;
         return switch (in.choice(TYPES)) {
-            case OPEN -> new Open(shard, in.number(), in.text(), in.text());
+            case OPEN -> new Open(shard, in.number(), in.text(), in.text(), in.more() && in.flag());
             case OPENED -> new Opened(shard, in.number(), in.amount(), in.more() ? in.number() : Bid.UNTAGGED);
             case RENEWAL ->
                 new Renewal(
