@@ -3,6 +3,8 @@ package org.tamberlane.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,12 +27,42 @@ class FailedSeedsTest {
         "233379881002783, periods closed together on wins that were not claimed",
         "229142844796520, the check took the swings of recent bids for growth",
         "173263647454688, every copy of a bidder's claims was lost",
-        "144806780758286, a bidder moved to a lease whose permit was running out"
+        "144806780758286, a bidder moved to a lease whose permit was running out",
+        "830170470447, the check expected a final day to pay",
+        "830170911672, the check expected a final day to pay",
+        "830170292371, a price overtook its zero past the horizon"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
                 .as("simulate --seed %d --runs 1, in which once %s", seed, fault)
                 .isNull();
+    }
+
+    /**
+     * Expected to fail, as these faults are open. Any change to the messages may make a seed pass by chance, so only a
+     * failure of another kind fails the test.
+     */
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvSource({
+        "830170331864, after it expired",
+        "830170890207, after it expired",
+        "940170460501, after it expired",
+        "940170340645, had no permit or no money",
+        "940170660168, under overload the ledger committed"
+    })
+    void failsOnlyAsIsKnown(long seed, String symptom) {
+        assertNoFailureBut(symptom, Simulation.run(Simulation.Plan.ANY, seed, _ -> {}));
+    }
+
+    @Test
+    void aStarvedLedgerFailsOnlyAsIsKnown() {
+        var plan = new Simulation.Plan(Scenario.STARVED, List.of(), 0);
+        assertNoFailureBut("had no permit", Simulation.run(plan, 9, _ -> {}));
+    }
+
+    private static void assertNoFailureBut(String symptom, Simulation.Outcome outcome) {
+        assertThat(Optional.ofNullable(outcome.failure()).stream())
+                .allMatch(failure -> failure.toString().contains(symptom));
     }
 
     /** Money that was reported late under a longer window was once held twice, and a dead lease waited for a later window. */
