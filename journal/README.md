@@ -155,3 +155,94 @@ Where the last column names a later entry, read that one first.
 | [failover-at-full-size](failover-at-full-size.md) | A lost region, many bidders and too many wins, on separate machines | |
 | [figures-at-8187283](figures-at-8187283.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
 | [figures-up-to-346d2d1](figures-up-to-346d2d1.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
+
+## Bugs
+
+Each of these tells of one bug: who found it, its cause, the fix, what failed on the way and what it cost. Numbers are those of a list that independent testers, which were models, made for b6e10370. The rest were found later.
+
+| Entry | Tells of |
+|---|---|
+| [bug-01-unsynced-acknowledgements](bug-01-unsynced-acknowledgements.md) | Followers acknowledged entries that they had not synced |
+| [bug-02-restore-on-one-node](bug-02-restore-on-one-node.md) | One restored node overruled four healthy ones |
+| [bug-03-mixed-backups](bug-03-mixed-backups.md) | Nodes restored from different backups served as one ledger |
+| [bug-04-holders-outlive-their-ledger](bug-04-holders-outlive-their-ledger.md) | Brokers and bidders that outlived their ledger bid its ads with the next one's money |
+| [bug-05-overlapping-backups](bug-05-overlapping-backups.md) | Overlapping backups replaced the last good one with a fragment |
+| [bug-06-win-counted-twice-after-retention](bug-06-win-counted-twice-after-retention.md) | A win was charged or counted twice once its win log had expired |
+| [bug-07-settled-win-repriced](bug-07-settled-win-repriced.md) | A notice past the horizon repriced a settled win |
+| [bug-08-price-after-final-day](bug-08-price-after-final-day.md) | A spooled price vanished once its day was final |
+| [bug-09-shorter-horizon-drops-spool](bug-09-shorter-horizon-drops-spool.md) | A shorter horizon dropped spooled wins that had come in time |
+| [bug-10-restore-forgets-open-bids](bug-10-restore-forgets-open-bids.md) | After a restore, open bids held no money |
+| [bug-11-restore-ages-bids](bug-11-restore-ages-bids.md) | After a restore, timely wins got 410 |
+| [bug-12-restore-writes-off-timely-wins](bug-12-restore-writes-off-timely-wins.md) | After a restore, timely wins were written off with the budget unspent |
+| [bug-13-given-up-request-undoes-cut](bug-13-given-up-request-undoes-cut.md) | A request that its sender had given up undid a confirmed cut |
+| [bug-14-stop-switch-splits-shards](bug-14-stop-switch-splits-shards.md) | A stop and a start left the shards apart under "Bidding is on" |
+| [bug-15-stale-reads](bug-15-stale-reads.md) | A leader that was cut off served stale reads |
+| [bug-16-slow-prices-defeat-pacing](bug-16-slow-prices-defeat-pacing.md) | Zeros before prices, or slow notices, let an `even` campaign bid its day in minutes |
+| [bug-17-midnight-rush](bug-17-midnight-rush.md) | A rush just after midnight took 10% of the new day |
+| [bug-18-resume-at-old-price](bug-18-resume-at-old-price.md) | A resumed campaign bid the price that it had before its pause |
+| [bug-19-prices-charged-at-the-bid](bug-19-prices-charged-at-the-bid.md) | `5.000000E-001`, and a deal fixed at zero, were charged at the full bid |
+| [bug-20-rows-above-the-header](bug-20-rows-above-the-header.md) | An import skipped campaigns above a later header |
+| [bug-21-cells-that-read-two-ways](bug-21-cells-that-read-two-ways.md) | An import guessed at cells that read two ways |
+| [bug-22-bulk-ignores-create-only](bug-22-bulk-ignores-create-only.md) | A bulk write ignored `If-None-Match: *` |
+| [bug-23-keyed-repeat-called-stale](bug-23-keyed-repeat-called-stale.md) | The keyed repeat of an edit that was made got 412 |
+| [bug-24-console-overwrites-and-loses-edits](bug-24-console-overwrites-and-loses-edits.md) | The console revived, overwrote and lost edits |
+| [bug-25-founded-on-wrong-clocks](bug-25-founded-on-wrong-clocks.md) | A ledger that was founded on wrong clocks kept the false date |
+| [bug-26-stale-spool-failure](bug-26-stale-spool-failure.md) | One disk error left a bidder unready for good |
+| [bug-27-haproxy-dead-bidders](bug-27-haproxy-dead-bidders.md) | HAProxy dropped wins just after its region's bidders died |
+| [bug-29-drain-to-dead-broker](bug-29-drain-to-dead-broker.md) | A draining bidder sent its wins to a dead broker |
+| [bug-30-drain-without-privileges](bug-30-drain-without-privileges.md) | Drains lost wins without privileges, and at the start |
+| [bug-31-kill-before-the-spool](bug-31-kill-before-the-spool.md) | A killed bidder lost the wins of its last seconds |
+| [bug-32-bad-sector-in-spool](bug-32-bad-sector-in-spool.md) | One bad sector held back a whole spool file |
+| [bug-33-overwritten-signing-key](bug-33-overwritten-signing-key.md) | A fresh bidder served with an overwritten signing key |
+| [bug-34-closed-connections-wait](bug-34-closed-connections-wait.md) | Closed connections filled the bid port while wins waited |
+| [bug-36-throttle-lets-go](bug-36-throttle-lets-go.md) | The throttle let go under heavy overload |
+| [bug-37-repeats-fill-the-spool](bug-37-repeats-fill-the-spool.md) | Retries filled a large spool |
+| [bug-38-spool-past-the-horizon](bug-38-spool-past-the-horizon.md) | A spool past the horizon drained slowly |
+| [bug-45-misshapen-values](bug-45-misshapen-values.md) | A value in the wrong JSON shape passed every block |
+| [bug-46-addresses-codes-and-ids](bug-46-addresses-codes-and-ids.md) | Copies and odd addresses of a site, private page codes, and ids such as `7.0` passed blocks |
+| [bug-47-insecure-markup](bug-47-insecure-markup.md) | Markup that loads over HTTP bid on `secure: 1` |
+| [bug-48-floors-acat-and-sizes](bug-48-floors-acat-and-sizes.md) | A bid under an `ext` floor, a category outside `acat`, and a second size passed over |
+| [bug-51-empty-and-cut-reports](bug-51-empty-and-cut-reports.md) | Commands exited 0 with an empty report, or a table cut short |
+| [bug-52-false-tally](bug-52-false-tally.md) | Racing imports both claimed to have created the same campaigns |
+| [bug-53-after-loss-flag](bug-53-after-loss-flag.md) | A late win after a final loss lacked `after_loss` |
+| [bug-54-console-figures-and-paging](bug-54-console-figures-and-paging.md) | The console's money did not add up, confirmations stayed, and paging broke |
+| [bug-55-dead-region-pages-nobody](bug-55-dead-region-pages-nobody.md) | When a region's bidders were all gone, nothing paged |
+| [bug-56-dropped-report-and-bare-405](bug-56-dropped-report-and-bare-405.md) | With 64 shards an unready broker was `unknown`, and a 405 named no cause |
+| [bug-57-tiny-headers](bug-57-tiny-headers.md) | Tiny headers with no token killed any node |
+| [bug-58-keyless-input-at-a-bidder](bug-58-keyless-input-at-a-bidder.md) | Clients with no key killed a bidder, or stopped its bids |
+| [bug-59-readers-shut-out-cuts](bug-59-readers-shut-out-cuts.md) | A read token, or a crowd with none, shut out cuts and stops |
+| [bug-60-stuck-leader](bug-60-stuck-leader.md) | A leader whose disk hung was never replaced |
+| [bug-61-correctable-wins-fill-heap](bug-61-correctable-wins-fill-heap.md) | Wins without their multiplier ran the ledger out of its heap |
+| [bug-62-a-file-fills-the-heap](bug-62-a-file-fills-the-heap.md) | One wrong file killed a majority of the ledger |
+| [bug-63-calls-that-copy-campaigns](bug-63-calls-that-copy-campaigns.md) | Small calls on large campaigns filled a ledger node's heap |
+| [bug-64-many-shards-stall](bug-64-many-shards-stall.md) | With many shards, a brief partition left nodes with no leader for minutes |
+| [bug-65-locale-hides-win-log](bug-65-locale-hides-win-log.md) | Under a locale with its own digits, a restarted ledger never came back |
+| [bug-66-overlapping-snapshots](bug-66-overlapping-snapshots.md) | A second snapshot during the first one's load left a replica stuck |
+| [bug-67-damage-never-repaired](bug-67-damage-never-repaired.md) | Damage that was never repaired |
+| [bug-68-slow-campaign-and-huge-answer](bug-68-slow-campaign-and-huge-answer.md) | One valid campaign stalled every bidder's indexer, and one request wedged a thread |
+| [bug-69-category-blocks-unbounded](bug-69-category-blocks-unbounded.md) | Category blocks took 54 ms for a small request |
+| [bug-70-blocked-log](bug-70-blocked-log.md) | A log that nobody read hung a bidder, which still said that it was ready |
+| [bug-71-staged-ledger-ports](bug-71-staged-ledger-ports.md) | A fleet-file change that should wait for a restart stopped all bidding |
+| [bug-72-import-waits-for-frozen-node](bug-72-import-waits-for-frozen-node.md) | An import waited for a frozen node |
+| [bug-73-old-secrets-keep-working](bug-73-old-secrets-keep-working.md) | A replaced token stayed valid, and an expired certificate resumed a link |
+| [bug-74-secrets-left-readable](bug-74-secrets-left-readable.md) | nginx logged exchanges' keys, and an upgraded data folder stayed open |
+| [bug-75-pre-vote-livelock](bug-75-pre-vote-livelock.md) | Pre-votes livelocked when the main region was lost |
+| [bug-76-edits-strand-bidder](bug-76-edits-strand-bidder.md) | With the main region lost, edits kept every broker from taking bidders |
+| [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
+| [bug-86-many-shards-drain](bug-86-many-shards-drain.md) | A ledger node with many shards overran its drain |
+| [bug-87-steps-that-fail](bug-87-steps-that-fail.md) | `config check` passed hosts that could not run, a broker with too many shards never stopped, and a change of authority hung |
+| [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
+| [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
+| [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
+| [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
+| [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
+| [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
+| [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
+| [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
+| [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
+| [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
+| [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
+| [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
+| [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
+| [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
+| [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |
