@@ -120,7 +120,7 @@ public final class ReplicatedLog<R> {
                         HAND_OVER_TIMEOUT.toMillis())));
     }
 
-    /** Falls silent as the leader of a term, which needs neither the disk nor a lock, and stands in no election for a while. */
+    /** Falls silent as the leader of a term, which needs neither the disk nor a lock, and leaves elections to the others for a while. */
     public void resign(long term, Duration rest) {
         guard.mandate().resign(term, rest);
     }

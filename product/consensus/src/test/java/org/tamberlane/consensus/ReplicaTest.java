@@ -79,6 +79,27 @@ class ReplicaTest {
     }
 
     @Test
+    void aReplicaThatResignedRestsOnlyWhileAnotherCanLead() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        String first = cluster.leader();
+        long term = cluster.log(first).term();
+        cluster.log(first).resign(term, Duration.ofHours(1));
+        await().atMost(PATIENCE).until(() -> cluster.log(cluster.leader()).term() > term);
+        await().atMost(PATIENCE).until(() -> !cluster.log(first).isFitToLead());
+
+        long last = cluster.log(cluster.leader()).term();
+        for (String name : ALL) {
+            cluster.log(name).resign(last, Duration.ofHours(1));
+        }
+
+        await().atMost(PATIENCE).until(() -> cluster.log(cluster.leader()).term() > last);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void aDamagedChecksumFileStopsNoReplica() throws Exception {
         cluster.snapshotEveryBytes = 100_000;
         cluster.found().start(ALL);

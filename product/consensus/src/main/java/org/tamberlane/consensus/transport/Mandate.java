@@ -21,17 +21,20 @@ import org.apache.ratis.server.raftlog.RaftLog;
 public final class Mandate {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** Time enough for the others to elect a leader, if they can. */
+    private static final Duration VACANCY = Duration.ofMillis(1500);
+
     /** Only answers to calls from {@code firstCallId} on count, so no pause or delay can make an old one look new. */
     private record Question(long term, long firstCallId, Set<RaftPeerId> ayes, CompletableFuture<Void> confirmed) {}
 
-    private record Resignation(long term, long restedNanos) {}
+    private record Resignation(long term, long sinceNanos, Duration rest) {}
 
     private final RaftServer.Division division;
     private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
     private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong appliedElsewhere = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
-    private volatile Resignation resignation = new Resignation(-1, System.nanoTime());
+    private volatile Resignation resignation = new Resignation(-1, System.nanoTime(), Duration.ZERO);
 
     Mandate(RaftServer.Division division) {
         this.division = division;
@@ -64,17 +67,25 @@ public final class Mandate {
         return appliedElsewhere.get();
     }
 
-    /** Sends nothing more as the leader of this term, and stands in no election for a while. */
+    /** Sends nothing more as the leader of this term, and leaves elections to the others for a while. */
     public void resign(long term, Duration rest) {
-        resignation = new Resignation(term, System.nanoTime() + rest.toNanos());
+        resignation = new Resignation(term, System.nanoTime(), rest);
     }
 
     boolean hasResigned(long term) {
         return term <= resignation.term;
     }
 
-    boolean isResting() {
-        return System.nanoTime() - resignation.restedNanos < 0;
+    /** A replica that applies again does not rest while the office stays empty: no other may be able to win. */
+    boolean isResting(Duration leaderSilence) {
+        Resignation last = resignation;
+        Duration rested = Duration.ofNanos(System.nanoTime() - last.sinceNanos);
+        boolean vacant = rested.compareTo(VACANCY) >= 0 && leaderSilence.compareTo(VACANCY) >= 0;
+        return rested.compareTo(last.rest) < 0 && !(vacant && hasAppliedAll());
+    }
+
+    private boolean hasAppliedAll() {
+        return division.getInfo().getLastAppliedIndex() >= division.getRaftLog().getLastCommittedIndex();
     }
 
     void join(Appender appender) {

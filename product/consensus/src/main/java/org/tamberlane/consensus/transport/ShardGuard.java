@@ -277,7 +277,7 @@ public final class ShardGuard {
 
     /** With no leader since it started, the others are probably replaying too, and the election need not wait. */
     public boolean isFitToLead() {
-        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying()) && !mandate.isResting();
+        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying()) && !mandate.isResting(leaderSilence());
     }
 
     private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {
