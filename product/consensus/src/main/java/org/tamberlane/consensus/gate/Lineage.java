@@ -70,14 +70,21 @@ public final class Lineage {
         heardByPeer.values().removeIf(heard -> nowNanos - heard.nanos > MEMORY_NANOS);
         List<Origin> heard = heardByPeer.values().stream().map(Heard::origin).toList();
         // A ledger's last disks do not give way to nodes that have founded nothing.
-        long foreign = heard.stream()
+        List<Origin> foreign = heard.stream()
                 .filter(each ->
                         own.isForeignTo(each) && (own.stage() != Stage.FOUNDED || each.stage() == Stage.FOUNDED))
-                .count();
-        if (foreign > members / 2) {
+                .toList();
+        if (foreign.size() > members / 2) {
+            // An empty disk can join a ledger, but can't help to found one.
+            String advice = foreign.stream()
+                                    .filter(each -> each.stage() == Stage.FOUNDED)
+                                    .count()
+                            > members / 2
+                    ? "start it without init or restore"
+                    : "prepare it as they were, with init or with a restore of the same file";
             throw new IOException("Most ledger nodes come from another founding, restore or backup: " + differences()
-                    + ". If theirs is the ledger to keep, empty this node's data folder and start it without init or"
-                    + " restore. To restore a backup, stop every ledger node, and restore the same file on each");
+                    + ". If theirs is the ledger to keep, empty this node's data folder and " + advice
+                    + ". To restore a backup, stop every ledger node, and restore the same file on each");
         }
         if (own.stage() != Stage.FOUNDED) {
             settle(heard, nowNanos);
@@ -88,6 +95,14 @@ public final class Lineage {
     public synchronized Optional<String> obstacle() {
         if (heardByPeer.values().stream().anyMatch(heard -> own.isForeignTo(heard.origin))) {
             return Optional.of("some peers come from another founding, restore or backup: " + differences());
+        }
+        List<String> blank = heardByPeer.entrySet().stream()
+                .filter(peer -> peer.getValue().origin.stage() == Stage.BLANK)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (own.stage() == Stage.PREPARED && !blank.isEmpty()) {
+            return Optional.of("this node %s. That takes %d prepared nodes, and %s have empty disks"
+                    .formatted(own.describe(), needed + 1, blank));
         }
         return own.stage() == Stage.FOUNDED ? Optional.empty() : Optional.of("this node " + own.describe());
     }

@@ -82,6 +82,26 @@ class LineageTest {
     }
 
     @Test
+    void theAdviceToAStoppedNodeLeadsToALedger() throws IOException {
+        prepare("abc", "Monday's backup");
+        found("de", "Sunday's backup");
+        assertThat(stopped.get("d")).contains("prepare it as they were").doesNotContain("without init or restore");
+
+        start("de", Origin.BLANK);
+        talk(500);
+        assertThat(running.get("a").obstacle().orElseThrow()).contains("4 prepared nodes", "[d, e] have empty disks");
+
+        found("de", "Monday's backup");
+        assertKin(ALL);
+
+        found("e", "Sunday's backup");
+        assertThat(stopped.get("e")).contains("without init or restore");
+        start("e", Origin.BLANK);
+        talk(500);
+        assertKin(ALL);
+    }
+
+    @Test
     void aLedgersLastDisksDoNotGiveWayToPreparedOnes() throws IOException {
         found(ALL, "init");
 
