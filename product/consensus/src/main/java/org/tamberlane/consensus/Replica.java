@@ -52,6 +52,7 @@ public final class Replica<R> implements Closeable {
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
+    private final Lineage lineage;
     private final GuardedTransport transport;
     private final RaftServer server;
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
@@ -71,7 +72,7 @@ public final class Replica<R> implements Closeable {
         this.settings = settings;
         this.onFailure = onFailure;
         RaftProperties properties = RatisSettings.of(settings);
-        Lineage lineage = openLineage(shards.size());
+        lineage = openLineage(shards.size());
         transport = new GuardedTransport(settings, new OriginHeaders(lineage, this::fail));
         // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
         RaftServerConfigKeys.setStorageDir(properties, List.of());
@@ -127,6 +128,10 @@ public final class Replica<R> implements Closeable {
         folder.format(term);
         SnapshotFiles snapshots = new SnapshotFiles(folder);
         snapshots.publish(TermIndex.valueOf(term, SEED_INDEX), snapshots.write(state));
+    }
+
+    public Origin origin() {
+        return lineage.own();
     }
 
     public ReplicatedLog<R> log(int shard) {

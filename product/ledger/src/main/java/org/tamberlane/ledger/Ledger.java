@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.AdminApi;
 import org.tamberlane.admin.fleet.Replicas;
@@ -18,6 +20,7 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicaSettings;
+import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.ledger.blocks.BlockLog;
@@ -53,7 +56,6 @@ public final class Ledger implements Service {
     private static final Duration LEADERS_TURN = Duration.ofMillis(20);
 
     private final Replica<List<Result>> replica;
-    private final OriginFile origin;
     private final AdminApi admin;
     private final FormatUpgrade upgrade;
     private final List<HostedShard> shards = new ArrayList<>();
@@ -67,24 +69,28 @@ public final class Ledger implements Service {
         LedgerConfig self = node.self();
         DataDir dataDir = new DataDir(self.dataDir());
         dataDir.claim(node.fleet().shards());
-        origin = new OriginFile(dataDir.log());
+        // The books may fetch blocks while the replica loads, and the origin changes only after that.
+        Origin onDisk = new OriginFile(dataDir.log()).read();
+        var origin = new AtomicReference<Supplier<Origin>>(() -> onDisk);
         long startNanos = System.nanoTime();
-        Peers peers = new Peers(node);
+        Peers peers = new Peers(node, () -> Objects.requireNonNull(origin.get()).get());
         List<ShardBooks> states = new ArrayList<>();
         for (int shard = 0; shard < node.fleet().shards(); shard++) {
             BlockLog winLog = new BlockLog(
                     new Segments(dataDir.wins(shard), Segments.WINS),
-                    new PeerCopies(peers, origin, shard, PeerCall.Kind.FETCH_WINS),
+                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_WINS),
                     onFailure);
             var history = new HistoryFiles(new BlockLog(
                     new Segments(dataDir.history(shard), Segments.HISTORY),
-                    new PeerCopies(peers, origin, shard, PeerCall.Kind.FETCH_HISTORY),
+                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_HISTORY),
                     onFailure));
             states.add(new ShardBooks(shard, node.fleet().shards(), winLog, history));
         }
         replica = new Replica<>(replicaSettings(node, snapshotEveryBytes), states, onFailure);
+        origin.set(replica::origin);
         peers.onDisconnect(replica::doubt);
         Inbound inbound = new Inbound(
+                replica::origin,
                 this::deliver,
                 suspicion -> {
                     if (suspicion.shard() < watches.size()) {
@@ -164,12 +170,9 @@ public final class Ledger implements Service {
     }
 
     private byte[] answer(PeerCall call) throws IOException, InterruptedException {
-        return switch (call.kind()) {
-            case FORMATS -> upgrade.answer();
-            case FETCH_WINS, FETCH_HISTORY ->
-                PeerCopies.signed(shards.get(call.shard()).answer(call), origin);
-            default -> shards.get(call.shard()).answer(call);
-        };
+        return call.kind() == PeerCall.Kind.FORMATS
+                ? upgrade.answer()
+                : shards.get(call.shard()).answer(call);
     }
 
     private boolean leadsAny() {

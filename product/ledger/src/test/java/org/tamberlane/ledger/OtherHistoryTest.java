@@ -2,17 +2,21 @@ package org.tamberlane.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.ledger.backup.Backup;
 
 /** An operator's slips with {@code ledger init} and {@code ledger restore}. */
@@ -91,6 +95,27 @@ class OtherHistoryTest {
 
         assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN);
         fleet.awaitReady("a", "b");
+    }
+
+    /** It would stop within a second, unless its Raft port is cut off. Here nothing acts on its failure. */
+    @Test
+    void aNodeThatOutlivesItsLedgerPassesNoEditToTheNextOne() throws Exception {
+        fleet.stop("a", "b");
+        fleet.wipe("a", "b");
+        for (String name : new String[] {"a", "b"}) {
+            fleet.onDisk(name, "init");
+            fleet.start(name);
+            fleet.through(name, "vouch", name);
+        }
+        fleet.awaitReady("a", "b");
+        var read = new Command.Edit("test", List.of(CampaignWrite.read("any")));
+
+        await().atMost(TestFleet.PATIENCE)
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> fleet.shard("c", 0).submit(read))
+                                .hasMessageContaining("not known to have one history"));
+
+        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN);
     }
 
     @Test

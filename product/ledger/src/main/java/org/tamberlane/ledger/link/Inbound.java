@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.wire.Wire;
@@ -19,6 +21,7 @@ import org.tamberlane.node.link.LinkListener;
  */
 public final class Inbound implements LinkListener, Outbox {
     private final Map<String, Link> linksByPeer = new ConcurrentHashMap<>();
+    private final Supplier<Origin> origin;
     private final BiConsumer<String, Message> onMessage;
     private final Consumer<PeerCall> onSuspicion;
     private final CallHandler onCall;
@@ -29,7 +32,12 @@ public final class Inbound implements LinkListener, Outbox {
     }
 
     /** {@code onMessage} and {@code onSuspicion} are called on the links' thread, so they must not block. */
-    public Inbound(BiConsumer<String, Message> onMessage, Consumer<PeerCall> onSuspicion, CallHandler onCall) {
+    public Inbound(
+            Supplier<Origin> origin,
+            BiConsumer<String, Message> onMessage,
+            Consumer<PeerCall> onSuspicion,
+            CallHandler onCall) {
+        this.origin = origin;
         this.onSuspicion = onSuspicion;
         this.onMessage = onMessage;
         this.onCall = onCall;
@@ -57,10 +65,10 @@ public final class Inbound implements LinkListener, Outbox {
         if (PeerCall.isOne(frame)) {
             require(link, Role.LEDGER, "a ledger call");
             PeerCall call = PeerCall.decode(frame);
-            if (call.kind() == PeerCall.Kind.SUSPICION) {
-                onSuspicion.accept(call);
-            } else {
+            if (call.kind() != PeerCall.Kind.SUSPICION) {
                 Thread.startVirtualThread(() -> link.send(answer(call).encode()));
+            } else if (origin.get().isKinOf(call.origin())) {
+                onSuspicion.accept(call);
             }
         } else {
             Message message = Wire.decode(frame);
@@ -86,10 +94,11 @@ public final class Inbound implements LinkListener, Outbox {
 
     private PeerCall answer(PeerCall call) {
         try {
-            return new PeerCall(call.id(), PeerCall.Kind.DONE, call.shard(), onCall.answer(call));
+            call.requireKinOf(origin.get());
+            return new PeerCall(call.id(), PeerCall.Kind.DONE, call.shard(), onCall.answer(call), origin.get());
         } catch (IOException | InterruptedException | RuntimeException e) {
             byte[] reason = String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8);
-            return new PeerCall(call.id(), PeerCall.Kind.FAILED, call.shard(), reason);
+            return new PeerCall(call.id(), PeerCall.Kind.FAILED, call.shard(), reason, origin.get());
         }
     }
 }

@@ -1,10 +1,17 @@
 package org.tamberlane.ledger.link;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** A request from one ledger node to another, or its answer. Its first byte, zero, tells it from a broker's message. */
-public record PeerCall(long id, Kind kind, int shard, byte[] body) {
+/**
+ * A request from one ledger node to another, or its answer. Its first byte, zero, tells it from a broker's message.
+ *
+ * @param origin the sender's. Only kin carry out a request or believe its result.
+ */
+public record PeerCall(long id, Kind kind, int shard, byte[] body, Origin origin) {
     private static final int MARK = 0;
     private static final int VERSION = 1;
     private static final Kind[] KINDS = Kind.values();
@@ -39,11 +46,31 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body) {
 
     static PeerCall decode(byte[] frame) {
         WireReader in = new WireReader(frame, 1, frame.length).expectVersion("ledger call", VERSION);
-        return new PeerCall(in.number(), in.choice(KINDS), in.index(), in.bytes());
+        try {
+            return new PeerCall(
+                    in.number(),
+                    in.choice(KINDS),
+                    in.index(),
+                    in.bytes(),
+                    in.more() ? Origin.decode(in.bytes()) : Origin.UNNAMED);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void requireKinOf(Origin own) throws IOException {
+        if (!own.isKinOf(origin)) {
+            throw new IOException("the two nodes are not known to have one history");
+        }
     }
 
     byte[] encode() {
         WireWriter out = new WireWriter().number(MARK).number(VERSION);
-        return out.number(id).choice(kind).number(shard).bytes(body).toBytes();
+        return out.number(id)
+                .choice(kind)
+                .number(shard)
+                .bytes(body)
+                .bytes(origin.encode())
+                .toBytes();
     }
 }

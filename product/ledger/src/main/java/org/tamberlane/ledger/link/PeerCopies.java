@@ -1,14 +1,11 @@
 package org.tamberlane.ledger.link;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.consensus.gate.Origin;
-import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.Block;
@@ -16,7 +13,7 @@ import org.tamberlane.ledger.blocks.Copies;
 import org.tamberlane.ledger.blocks.Segments;
 
 /** Both ends of fetching blocks of the win log or the history from another replica. Any replica of the same origin will do: all its blocks are committed. */
-public record PeerCopies(Peers peers, OriginFile origin, int shard, PeerCall.Kind kind) implements Copies {
+public record PeerCopies(Peers peers, int shard, PeerCall.Kind kind) implements Copies {
     private static final Logger LOG = LoggerFactory.getLogger(PeerCopies.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -26,15 +23,6 @@ public record PeerCopies(Peers peers, OriginFile origin, int shard, PeerCall.Kin
                 .number(offset)
                 .bytes(Block.join(segments.read(offset)))
                 .toBytes();
-    }
-
-    /** Adds this node's origin to what {@link #serve} gave. */
-    public static byte[] signed(byte[] answer, OriginFile origin) throws IOException {
-        byte[] tail = new WireWriter().bytes(origin.read().encode()).toBytes();
-        return ByteBuffer.allocate(answer.length + tail.length)
-                .put(answer)
-                .put(tail)
-                .array();
     }
 
     @Override
@@ -59,9 +47,7 @@ public record PeerCopies(Peers peers, OriginFile origin, int shard, PeerCall.Kin
             byte[] request = new WireWriter().number(offset).toBytes();
             WireReader answer = new WireReader(peers.call(peer, kind, shard, request, TIMEOUT));
             long from = answer.amount();
-            byte[] blocks = answer.bytes();
-            Origin theirs = answer.more() ? Origin.decode(answer.bytes()) : Origin.UNNAMED;
-            return origin.read().isKinOf(theirs) ? Block.parse(blocks, from) : List.of();
+            return Block.parse(answer.bytes(), from);
         } catch (IOException e) {
             LOG.warn("{} failed: {}", kind, e.getMessage());
             return List.of();

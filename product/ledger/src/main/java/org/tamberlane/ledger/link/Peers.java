@@ -14,6 +14,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.Node;
@@ -28,10 +30,12 @@ public final class Peers {
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private volatile BiConsumer<String, Message> onMessage = (_, _) -> {};
     private final AtomicLong lastId = new AtomicLong();
+    private final Supplier<Origin> origin;
 
     private record Waiting(Link link, CompletableFuture<byte[]> answer) {}
 
-    public Peers(Node<LedgerConfig> node) {
+    public Peers(Node<LedgerConfig> node, Supplier<Origin> origin) {
+        this.origin = origin;
         for (LedgerConfig peer : node.fleet().ledgers()) {
             if (!peer.name().equals(node.self().name())) {
                 node.dial(peer.linkAddress(), new Answers(peer.name()));
@@ -94,7 +98,7 @@ public final class Peers {
         var answer = new CompletableFuture<byte[]>();
         waitingById.put(id, new Waiting(link, answer));
         var _ = answer.whenComplete((_, _) -> waitingById.remove(id));
-        if (!link.send(new PeerCall(id, kind, shard, body).encode())) {
+        if (!link.send(new PeerCall(id, kind, shard, body, origin.get()).encode())) {
             answer.completeExceptionally(new IOException("the link to " + peer + " is closed or full"));
         }
         return answer;
@@ -103,7 +107,8 @@ public final class Peers {
     /** Makes a call and ignores any answer. Returns false if the link is closed or full. */
     public boolean tell(String peer, PeerCall.Kind kind, int shard, byte[] body) {
         Link link = linksByName.get(peer);
-        return link != null && link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body).encode());
+        return link != null
+                && link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body, origin.get()).encode());
     }
 
     private final class Answers implements LinkListener {
@@ -124,15 +129,26 @@ public final class Peers {
             if (PeerCall.isOne(frame)) {
                 PeerCall answer = PeerCall.decode(frame);
                 Waiting waiting = waitingById.get(answer.id());
-                if (waiting != null && answer.kind() == PeerCall.Kind.DONE) {
-                    waiting.answer().complete(answer.body());
-                } else if (waiting != null) {
-                    waiting.answer()
-                            .completeExceptionally(
-                                    new IOException(peer + ": " + new String(answer.body(), StandardCharsets.UTF_8)));
+                if (waiting != null) {
+                    complete(waiting.answer(), answer);
                 }
             } else {
                 onMessage.accept(peer, Wire.decode(frame));
+            }
+        }
+
+        private void complete(CompletableFuture<byte[]> result, PeerCall answer) {
+            if (answer.kind() != PeerCall.Kind.DONE) {
+                result.completeExceptionally(
+                        new IOException(peer + ": " + new String(answer.body(), StandardCharsets.UTF_8)));
+                return;
+            }
+            try {
+                // A build without origins answers anybody.
+                answer.requireKinOf(origin.get());
+                result.complete(answer.body());
+            } catch (IOException e) {
+                result.completeExceptionally(e);
             }
         }
 
