@@ -11,3 +11,8 @@
 **Tests.** The tester's script. There is no unit test of the rate.
 
 **Cost.** Only that of the archive.
+
+**The promise check's 63 missing wins.** One run of `spools` could not collect its flood's bids, and ended with 63 wins that had got only 503 not on record, and with replicas that differed.
+That abort leaves the ledger slowed, just after a partition past the horizon, and the check read the replicas in turn without looking at the spools. A lost win would be missing from all replicas alike,
+so the difference points to wins that were still arriving. It is not proved. That run's record was not at hand, and one run of the last release with the abort forced had empty spools and lost nothing.
+The check now waits for empty spools and fails if they stay, so it can tell the two apart. With that, seed 42 held on the fixed code.
