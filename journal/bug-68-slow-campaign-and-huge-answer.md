@@ -14,3 +14,9 @@ An ad that does not fit is passed over for the next campaign. We did not cap the
 **Not done.** A bidding thread that is stuck for another reason still fails no readiness check. Large definitions wait for each other.
 
 **Cost.** A pass over a template's pieces for each bid. Each large definition is published by itself, and hashed twice.
+
+## What the fix broke
+
+A second tester, also a model, found that three edits a second of one 6 MB campaign kept every other large one from being indexed (`auction_edited_campaign_starves_large_ones`).
+Leaving a definition in the queue was the mistake: each newer one threw the written row away, and kept its place at the front. A definition now leaves the queue when its turn comes, and only a newer small one cancels it.
+My first test passed on the faulty code, as the row was written between two edits. `editsOfALargeCampaignWhileItIsWrittenLeaveAnotherItsTurn` uses one that takes far longer, and failed.

@@ -62,6 +62,11 @@ public final class CampaignIndexer {
     private final SequencedMap<Integer, Pending> smallBySlot = new LinkedHashMap<>();
     private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
     private final RowWriter largeRows = new RowWriter();
+
+    /** The slot whose large definition was last taken from the queue, and whether a small one has come for it since. */
+    private int largeSlot = -1;
+
+    private boolean isOvertaken;
     private volatile boolean indexing;
     private volatile boolean indexingLarge;
     private volatile boolean paced;
@@ -137,6 +142,7 @@ public final class CampaignIndexer {
                 int slot = slot(shard, each.campaign());
                 boolean small = each.offer().length <= SMALL_BYTES;
                 (small ? largeBySlot : smallBySlot).remove(slot);
+                isOvertaken |= small && slot == largeSlot;
                 (small ? smallBySlot : largeBySlot).put(slot, new Pending(shard, each));
             }
         }
@@ -172,14 +178,14 @@ public final class CampaignIndexer {
         tidyOnceQuiet();
     }
 
-    /** One stays in the queue while its row is written, so that a newer definition can take its place. */
+    /** A newer large definition of the same campaign waits behind the others, and may then use this one's row. */
     private void indexLarge() {
-        for (Pending next; (next = firstLarge()) != null; ) {
+        for (Pending next; (next = takeLarge()) != null; ) {
             long startNanos = System.nanoTime();
             int slot = slot(next.shard(), next.definition().campaign());
             Written written = writeAhead(slot, next.definition());
             synchronized (writer) {
-                if (takeLarge(slot, next)) {
+                if (!isOvertaken()) {
                     index(slot, next, written);
                     index = writer.publish();
                     funded.indexed(slot, next.definition().sequence());
@@ -190,16 +196,19 @@ public final class CampaignIndexer {
         tidyOnceQuiet();
     }
 
-    private @Nullable Pending firstLarge() {
+    private @Nullable Pending takeLarge() {
         synchronized (queue) {
-            indexingLarge = !largeBySlot.isEmpty();
-            return indexingLarge ? largeBySlot.firstEntry().getValue() : null;
+            Map.Entry<Integer, Pending> next = largeBySlot.pollFirstEntry();
+            indexingLarge = next != null;
+            largeSlot = next == null ? -1 : next.getKey();
+            isOvertaken = false;
+            return next == null ? null : next.getValue();
         }
     }
 
-    private boolean takeLarge(int slot, Pending pending) {
+    private boolean isOvertaken() {
         synchronized (queue) {
-            return largeBySlot.remove(slot, pending);
+            return isOvertaken;
         }
     }
 

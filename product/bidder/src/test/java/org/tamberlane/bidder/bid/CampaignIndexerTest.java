@@ -2,6 +2,7 @@ package org.tamberlane.bidder.bid;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
+import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Definition;
@@ -36,13 +38,7 @@ class CampaignIndexerTest implements Buyer {
         List<Runnable> threads = new CopyOnWriteArrayList<>();
         indexer = new CampaignIndexer(1, threads::add);
         Wallet.Listener listener = indexer.listenerFor(0);
-        byte[] large = offer(
-                "9",
-                "'targeting':{'blocked_properties':[%s]},"
-                        .formatted(IntStream.range(0, 3_000)
-                                .mapToObj("'site-%d.example'"::formatted)
-                                .collect(Collectors.joining(","))),
-                "300x250");
+        byte[] large = largeOffer("9", 3_000);
 
         listener.defined(List.of(new Definition(1, 0, large), new Definition(2, 1, offer("1", "", "300x250"))));
         threads.getFirst().run();
@@ -55,6 +51,32 @@ class CampaignIndexerTest implements Buyer {
         List.copyOf(threads).subList(2, threads.size()).forEach(Runnable::run);
         assertThat(bids()).containsExactly("4 at 2000000000", "2 at 1000000000");
         assertThat(indexer.isIndexed()).isTrue();
+    }
+
+    @Test
+    void editsOfALargeCampaignWhileItIsWrittenLeaveAnotherItsTurn() {
+        List<Runnable> threads = new CopyOnWriteArrayList<>();
+        indexer = new CampaignIndexer(1, threads::add);
+        Wallet.Listener listener = indexer.listenerFor(0);
+        byte[] edited = largeOffer("9", 100_000);
+        listener.defined(List.of(new Definition(1, 0, edited), new Definition(2, 1, largeOffer("1", 3_000))));
+        Thread.ofPlatform().daemon().start(threads.get(1));
+
+        long untilNanos = System.nanoTime() + 30_000_000_000L;
+        for (long revision = 3; System.nanoTime() - untilNanos < 0; revision++) {
+            listener.defined(List.of(new Definition(revision, 0, edited)));
+            if (indexer.index() != CampaignIndex.EMPTY && bids().contains("2 at 1000000000")) {
+                return;
+            }
+        }
+        fail("the second campaign was never indexed");
+    }
+
+    private static byte[] largeOffer(String cpm, int blocked) {
+        String sites = IntStream.range(0, blocked)
+                .mapToObj("'site-%d.example'"::formatted)
+                .collect(Collectors.joining(","));
+        return offer(cpm, "'targeting':{'blocked_properties':[%s]},".formatted(sites), "300x250");
     }
 
     @Test
