@@ -14,3 +14,14 @@ The note proposes to count `http:` before anything. We did not, since nearly eve
 **Not solved.** A script can build a URL from pieces, or from base64, and no search will see it.
 
 **Cost.** A stored creative that is now found insecure gets a warning, and loses its bids on secure pages.
+
+## What the fix broke
+
+A second tester, also a model, found three faults in it.
+
+- **Secure banners lost their bids** (`auction_secure_markup_refused`). I had decoded percent escapes everywhere, so a `%20` ended an HTTPS URL and its encoded landing page looked like a load. That is how most tags are written, and my four secure rows had no such tag.
+  `Escapes` now decodes each kind only where a browser would: percents in `data:` and `javascript:` URLs and in strings that a script decodes, and CSS escapes in `url()` and `@import`.
+- **Seven more spellings still bid** (`auction_insecure_markup_still_bids`): CSS escapes, octal, and entities that are decoded a second time.
+- **A bulk edit took four times as long** (`auction_markup_slows_indexing`), since the quick check tried five patterns at every character. It now begins with a class of four rare ones, and the bidder's CPU for 10,000 campaigns fell from 6.5 s to 2.7, against 2.4 before the fix.
+
+Sixteen of 19 new rows of `CreativeTest` failed first. No browser was run; the rows follow the standards.

@@ -41,6 +41,25 @@ class CreativeTest {
         <script>createElementNS("http://www.w3.org/2000/svg", "g")</script>       => true
         <script>if (location.protocol == "http:") a = {http:1}</script>           => true
         <img src="https://a.example/r?to=http%3A%2F%2Fa.example">                 => true
+        <div style="background:url(http\\://a.example/a)"></div>                  => false
+        <div style="background:url(http\\3a //a.example/a)"></div>                => false
+        <style>@import "\\68 \\ttp://a.example/a"</style>                         => false
+        <script>i.src="http\\://a.example/a"</script>                             => false
+        <script>i.src="\\150ttp://a.example/a"</script>                           => false
+        <script>i.src="ht\\ntp://a.example/a"</script>                            => false
+        <script>write("<img src=http&#58;//a.example/a>")</script>                => false
+        <iframe srcdoc="&lt;img src=http&amp;#58;//a.example/a&gt;">              => false
+        <img src="http:&#10;//a.example/a">                                       => false
+        <script>u="http%3A%2F%2Fa.example";i.src=decodeURIComponent(u)</script>   => false
+        <script>write(unescape("<i title=https://a.b%20style=x:url(http%3A//a.b)>"))</script> => false
+        <iframe src="data:text/html,%3Cimg%20src=%22http%3A//a.example/a%22%3E">  => false
+        <img src="https://a.example/p?n=A%20B&amp;u=http%3A%2F%2Fa.example">      => true
+        <img src="https://a.example/p?c=%7B%22u%22%3A%22http%3A%2F%2Fa.b%22%7D">  => true
+        <script>i.src="https://a.b/?r="+r()+"&u=http%3A%2F%2Fa.b";decodeURI(x)</script> => true
+        <script>clickTag="${CLICK_URL}http%3A%2F%2Fa.example"</script>            => true
+        <img src="data:image/svg+xml,%3Csvg%20xmlns%3Adc%3D%22http%3A%2F%2Fa.b%22%3E"> => true
+        <script>write("<!DOCTYPE a SYSTEM \\"http://www.w3.org/TR/a.dtd\\">")</script> => true
+        <script>ports={http:cfg.port,https:cfg.tls}</script>                      => true
         <a href="http://a.example">See http://a.example</a>                       => true
         <img src="https://a.example/r?to=http://a.example">                       => true
         <svg xmlns="http://www.w3.org/2000/svg"></svg><!-- http://a.example -->   => true

@@ -3,8 +3,6 @@ package org.tamberlane.campaign.meaning;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,21 +18,27 @@ import org.tamberlane.campaign.Creative;
  */
 public final class HttpLoads {
     /** Browsers pass over line breaks in it. */
-    private static final String HTTP = String.join("[\\t\\n\\r]*+", "h", "t", "t", "p", "");
+    private static final String BREAKS = "[\\t\\n\\r]*+";
 
-    /** An https URL is matched too, so that a URL in its query is passed over. A browser needs no slash before a host. */
-    private static final Pattern URL =
-            Pattern.compile("(?i)" + HTTP + "s?:(?:[\\\\/]|[\\w-]++\\.\\w)(?:[^\\s\"'`<>(),]|,(?!http))*+");
+    private static final String HTTP = String.join(BREAKS, "h", "t", "t", "p", "");
+    private static final String HOST = "[\\w-]++\\.\\w";
+    private static final String REST = "(?:[^\\s\"'`<>(),]|,(?!http))*+";
+
+    /**
+     * An https URL and a name space are matched too, so that they and their queries are passed over. A browser needs no
+     * slash before a host, but neither does a script's {@code {http:a.b}}, so such a URL must begin a value or have a path.
+     */
+    private static final Pattern URL = Pattern.compile("(?i)(?:xmlns(?::\\w++)?=[\"']" + HTTP + ":|" + HTTP + "s?:"
+            + BREAKS + "(?:[\\\\/]|" + HOST + "[\\w.-]*+/)|(?<![^\"'`(=])\\s{0,9}+" + HTTP + "s?:" + HOST + ")" + REST);
 
     /** The W3C's addresses are mostly names, of name spaces and document types. */
-    private static final Pattern NOT_LOADED =
-            Pattern.compile("(?is)" + HTTP + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?:[^.]*|.*\\.(?:dtd|xsd))");
+    private static final Pattern NOT_LOADED = Pattern.compile(
+            "(?is)xmlns.*|" + HTTP + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?:[^.]*|.*\\.(?:dtd|xsd)\\\\*)");
 
-    private static final Pattern ESCAPE = Pattern.compile("(?:%|\\\\++(?:x|u00|u\\{0*+))([0-7]\\p{XDigit})}?");
-
-    /** Spares nearly all markup from being parsed. An entity or an escape can spell any character. */
+    /** Spares nearly all markup from being parsed. It begins with a rare character, which makes it quick. */
     private static final Pattern SUSPECT =
-            Pattern.compile("(?i)" + HTTP + "[:%&\\\\]|&#|&Tab;|&NewLine;|\\\\[ux]|%[4-7][048]");
+            Pattern.compile("[:%&\\\\](?i:(?<=tp:|[\\t\\n\\r]:|[\\t\\n\\r]p:|[htp]\\\\|p&|p%)"
+                    + "|(?<=%)[4-7][048]|(?<=&)(?:amp;)*+(?:#|Tab;|NewLine;)|(?<=\\\\)[0-7uxhp])");
 
     private static final Set<String> VAST_NAMES = Set.of("idregistry", "authority", "vendor");
     private static final Set<String> TEXT_ATTRIBUTES = Set.of("alt", "title", "onclick", "itemtype", "cite");
@@ -90,22 +94,15 @@ public final class HttpLoads {
             return Stream.concat(
                     attributes,
                     name.equals("htmlresource")
-                            ? inHtml(element.childrenSize() == 0 ? unescaped(element.wholeText()) : element.html())
+                            ? inHtml(element.childrenSize() == 0 ? Escapes.ofUrl(element.wholeText()) : element.html())
                             : inText(element.ownText()));
         });
     }
 
     private static Stream<String> inText(String text) {
-        return URL.matcher(unescaped(text))
-                .results()
-                .map(MatchResult::group)
+        return Escapes.readings(text)
+                .flatMap(reading -> URL.matcher(reading).results())
+                .map(url -> url.group().strip())
                 .filter(NOT_LOADED.asMatchPredicate().negate());
-    }
-
-    /** Scripts and URLs have these ways to spell an ASCII character. */
-    private static String unescaped(String text) {
-        return ESCAPE.matcher(text)
-                .replaceAll(
-                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
     }
 }
