@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -325,9 +327,13 @@ class ReplicaTest {
             cluster.start(name);
         }
         cluster.start("f");
+        // Three can elect a leader while the fourth still polls, and its fence may then depose that leader.
+        await().atMost(PATIENCE)
+                .until(() -> Stream.of("a", "b", "c", "d")
+                        .allMatch(name -> cluster.log(name).stage() == Gate.Stage.OPEN));
         cluster.commit(10, 4);
 
-        cluster.log(cluster.leader()).setMembers(cluster.members.keySet());
+        setMembersAtWhoeverLeads();
         cluster.assertNothingLost();
         await().atMost(PATIENCE).ignoreExceptions().until(() -> {
             cluster.log(cluster.leader()).handOver("f");
@@ -488,6 +494,15 @@ class ReplicaTest {
 
         cluster.commit(1, 4);
         cluster.assertNothingLost();
+    }
+
+    /** A busy machine can cost a leader its office, and its successor may inherit the change. Any other failure counts. */
+    private void setMembersAtWhoeverLeads() {
+        await().atMost(PATIENCE)
+                .pollInSameThread()
+                .ignoreExceptionsMatching(failure -> failure.getCause() instanceof NotLeaderException
+                        || failure.getCause() instanceof ReconfigurationInProgressException)
+                .untilAsserted(() -> cluster.log(cluster.leader()).setMembers(cluster.members.keySet()));
     }
 
     private void assertNoLeaderForAWhile() {
