@@ -51,15 +51,15 @@ final class QuorumMutants {
                         .under(Fault.TURN_AWAY_RENEWALS, Fault.RESTART_LEDGER),
                 new Mutant(
                                 "votes extend a permit only so far past the log's reply",
-                                new Edit(REGION_LEASE, "votedUntilNanos - permitUntilNanos() < 0", "true"),
+                                new Edit(REGION_LEASE, "untilNanos - permitUntilNanos() < 0", "true"),
                                 new Edit(POLL, "ballot.covers(loggedNanos) &&", ""))
                         .under(Fault.TURN_AWAY_RENEWALS),
                 new Mutant(
                                 "votes outlast an election",
                                 new Edit(
                                         REGION_LEASE,
-                                        "poll.untilNanos(permitAskedNanos());",
-                                        "permitAskedNanos() + PERMIT_NANOS;"))
+                                        "poll.untilNanos(permitAskedNanos())",
+                                        "permitAskedNanos() + PERMIT_NANOS"))
                         .in(Scenario.GAPS),
                 new Mutant(
                                 "a follower passes messages on to the leader",
