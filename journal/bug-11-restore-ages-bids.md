@@ -17,3 +17,8 @@ The restore's wall time still names the epoch and starts the new ids, and is now
 `ops_restore_after_outage`, `ops_restore_uses_old_horizon` and `ops_restore_writes_off_spool` pass. `ops_restore_one_wrong_clock` had to be changed to wait out the window before it bids again.
 
 **Cost.** The books can't tell a lost bid's age. A win that was really late, or past the horizon, counts as timely if it comes during the wait. It is still charged only once, and within the budget.
+
+## What the fix broke
+
+A second tester, also a model, found a third use of a stamp from the future (`ops_restore_stretches_horizon`): the horizon was longer by the backup's age. A lost bid's notice now gets 410 a horizon after the restore.
+Its win stays in the live bitmap until its stamp has passed, so a spooled copy is still known as a repeat. `theirHorizonCountsFromTheRestoreHoweverOldTheBackup` failed first.

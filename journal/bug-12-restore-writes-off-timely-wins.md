@@ -15,3 +15,11 @@ So the wait remembers the limits from before a cut, and charges its bids up to t
 **Tests.** `OpenBidsAtRestoreTest.whatTheBackupHeldOrKeptPaysForLaterBids` and the cases on corrections. `RESTORES` fails a timely win that is booked as late. `ops_restore_writes_off_timely_wins` passes.
 
 **Cost.** `held` shows zero during the wait. A raise of a budget that the restore lost must be made again at once, or the wins above the old budget are written off.
+
+## What the fix broke
+
+A second tester, also a model, found that remembering the limits from before a cut could charge $40 on a $20 budget (`ops_restore_charges_above_cut`). The cut was one that the restore had lost, and the operator made it again.
+Bids from after it were then charged up to the backup's budget, late ones too. The books can't tell such a cut from a new one, nor a lost bid's age, so one of two promises must give way: timely wins are charged, or a budget holds.
+We kept the budget. Only bids that the backup's own permits cover, which are certainly older than any lost cut, may pass it. `thoseThatMayHaveFollowedALostCutAreNotChargedAboveIt` failed first.
+
+The same tester showed that the manual could not be followed (`ops_restore_raise_comes_too_late`): bidders forwarded their spools before a lost raise could be made again. It now starts them last.

@@ -142,6 +142,46 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
+    void thoseThatMayHaveFollowedALostCutAreNotChargedAboveIt() throws IOException {
+        byte[] backup = backUp();
+        story.put(Story.campaign(2));
+        story.pass(10_000);
+        List<Bid> lapsed = bids(story.holder().want(2), 2);
+        story.pass(2 * UNTIL_CLOSED);
+        List<Bid> open = bids(story.holder().want(2), 2);
+
+        restore(backup, NOON + HOUR);
+        story.put(Story.campaign(2));
+        Stream.concat(lapsed.stream(), open.stream()).forEach(bid -> story.win(bid, 1));
+
+        assertThat(story.wins).hasSize(4);
+        assertThat(story.charged()).isEqualTo(2);
+    }
+
+    @Test
+    void theirHorizonCountsFromTheRestoreHoweverOldTheBackup() throws IOException {
+        byte[] backup = backUp();
+        story.pass(5 * HOUR);
+        List<Bid> open = bids(story.holder().want(3), 3);
+
+        restore(backup, NOON + 5 * HOUR);
+        story.pass(HOUR - 60_000);
+        assertThat(story.win(open.get(0), 1)).isEqualTo(Receipt.SAVED);
+        story.pass(120_000);
+        assertThat(story.win(open.get(1), 1)).isEqualTo(Receipt.GONE);
+
+        var spooled = new Notice(
+                Notice.Kind.WIN,
+                open.get(2),
+                DOLLAR,
+                0,
+                new Custody(7, open.get(2).stampMillis(), true));
+        story.notify(spooled);
+        story.notify(spooled);
+        assertThat(story.charged()).isEqualTo(2);
+    }
+
+    @Test
     void aWinAfterAFinalLossIsStillMarked() throws IOException {
         byte[] backup = backUp();
         Bid bid = story.holder().want(1).bid();

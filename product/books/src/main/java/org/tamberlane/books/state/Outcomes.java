@@ -111,7 +111,8 @@ final class Outcomes {
         CampaignBook book = isOurs ? campaigns.get(notice.campaign()) : null;
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         Day day = book == null ? null : dayOf(notice, book);
-        if (book == null || ((pastHorizon || day == null) && !isOwedRecord(notice))) {
+        boolean tooOld = pastHorizon || day == null || timeline.restoreWait.isPastHorizon(notice);
+        if (book == null || (tooOld && !isOwedRecord(notice))) {
             refuse(notice, book);
             return Receipt.GONE;
         }

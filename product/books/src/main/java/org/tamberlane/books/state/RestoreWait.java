@@ -130,11 +130,15 @@ final class RestoreWait {
         }
     }
 
-    /** Whether an awaited bid may be charged this much more, though a cut has left too little in the budgets. */
+    /**
+     * Whether an awaited bid may be charged this much more, though a cut has left too little in the budgets. One that is
+     * newer than the backup may not, as the cut may be one that the restore lost, and older than the bid.
+     */
     boolean fitsBeforeCut(NoticeFields bid, CampaignBook book, Day day, long nanoUsd) {
         Limits limits = limitsBeforeCut.get(book.number());
         return limits != null
                 && awaits(bid)
+                && bid.stampMillis() <= lastStampMillis
                 && nanoUsd <= Math.max(limits.dailyNanoUsd, day.budgetNanoUsd()) - day.committedNanoUsd()
                 && nanoUsd
                         <= Math.max(limits.totalNanoUsd, book.terms.totalNanoUsd()) - book.lifetimeCommittedNanoUsd();
@@ -156,6 +160,11 @@ final class RestoreWait {
      */
     long leastVersion() {
         return stage == Stage.NO_RESTORE ? 1 : Math.max(CampaignChange.LEAST_RESTORED_VERSION, firstLease / 4);
+    }
+
+    /** Whether a horizon has passed since the restore that lost this bid, though its stamp may still lie ahead. */
+    boolean isPastHorizon(NoticeFields bid) {
+        return hasReleased(bid) && lastStampMillis < timeline.oldestStampMillis();
     }
 
     /** The horizon may not pass this stamp. */
