@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -36,7 +35,7 @@ final class RestoreScript extends Script implements Observer {
     private final List<Backup> backups = new ArrayList<>();
     private final List<Bid> allBids = new ArrayList<>();
     private List<Bid> pastBids = new ArrayList<>();
-    private final long restoreWaitMillis = world.layout().settings().winWindowMillis() + 30_000;
+    private long restoredWaitUntilMillis;
     private int campaignsMade;
     private boolean stopped;
 
@@ -88,7 +87,8 @@ final class RestoreScript extends Script implements Observer {
         for (int left = dice.count(1, 3); left > 0; left--) {
             String id = "campaign-" + campaignsMade++;
             operator.put(campaign(id, "3", "1000"));
-            awaitBids(Stream.concat(campaigns().stream(), Stream.of(id)).toList(), restoreWaitMillis + PATIENCE_MILLIS);
+            awaitBids(List.of(id), PATIENCE_MILLIS);
+            awaitBids(campaigns(), Math.max(0, restoredWaitUntilMillis - scheduler.millis()) + PATIENCE_MILLIS);
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
                 backups.add(new Backup(
@@ -115,6 +115,7 @@ final class RestoreScript extends Script implements Observer {
         world.shards().forEach(shard -> shard.restore(backup.shards.get(shard.number())));
         pastBids = new ArrayList<>(backup.pastBids);
         stopped = true;
+        restoredWaitUntilMillis = scheduler.millis() + world.layout().settings().winWindowMillis() + 30_000;
         checks.restored(campaigns());
         world.ledgers().forEach(node -> node.setWallError(0));
         if (dice.chance(0.5)) {
