@@ -19,19 +19,23 @@ import org.tamberlane.http.socket.SocketThread;
  * <p>A turn answers one hello, so that a finished handshake's request waits for no more. It takes the newest, since in a
  * crowd the oldest clients give up before their handshakes can end.
  *
- * <p>A handshake that has been read from can hold 48 KiB of native memory, so only so many are under way. Other hellos wait in
- * the kernel.
+ * <p>Handshakes hold native memory, so only so many are under way, and other hellos wait in the kernel. Most have had our reply
+ * to a usual hello, and hold little. One that has sent part of a message, or much more, is bulky and can hold 48 KiB.
  */
 final class HandshakeLoop {
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** In all loops. */
-    private static final int MOST_UNDER_WAY = 1_024;
+    // In all loops, unless there are more than MOST_SHARES.
+    private static final int MOST_REPLIED = 4_096;
+    private static final int MOST_BULKY = 512;
+    private static final int MOST_SHARES = 8;
 
-    private static final int LEAST_UNDER_WAY = 128;
+    /** Two hellos with post-quantum keys. */
+    private static final int USUAL_BYTES = 4 * 1024;
 
-    /** So long after our reply, a client that has not finished gives way to one that waits. */
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PATIENCE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final class Handshake {
         final ClientSocket socket;
@@ -51,11 +55,17 @@ final class HandshakeLoop {
     /** Their hellos wait unread. */
     private final SequencedSet<Handshake> greeted = new LinkedHashSet<>();
 
-    /** Those under way, oldest first: with part of a hello, and with our reply to a whole one. */
-    private final SequencedSet<Handshake> partial = new LinkedHashSet<>();
-
+    // Those under way, oldest first.
+    private final SequencedSet<Handshake> bulky = new LinkedHashSet<>();
     private final SequencedSet<Handshake> replied = new LinkedHashSet<>();
-    private final int mostUnderWay;
+    private final int mostBulky;
+    private final int mostReplied;
+
+    /**
+     * So long after our reply, a client that has not finished gives way to one that waits. It falls with each that does and
+     * rises with each that finishes, so a slow pool gets its time and a crowd that stalls does not.
+     */
+    private long patienceNanos = MOST_PATIENCE_NANOS;
 
     private final byte[] input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
     private final BiConsumer<ClientSocket, byte[]> next;
@@ -64,7 +74,8 @@ final class HandshakeLoop {
 
     /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
     HandshakeLoop(int loops, BiConsumer<ClientSocket, byte[]> next) {
-        mostUnderWay = Math.max(MOST_UNDER_WAY / loops, LEAST_UNDER_WAY);
+        mostBulky = MOST_BULKY / Math.min(loops, MOST_SHARES);
+        mostReplied = MOST_REPLIED / Math.min(loops, MOST_SHARES);
         this.next = next;
         thread = HttpListener.startThread("http-handshake", this::run);
     }
@@ -111,20 +122,29 @@ final class HandshakeLoop {
     }
 
     private boolean hasRoom() {
-        return partial.size() + replied.size() < mostUnderWay;
+        return replied.size() < mostReplied;
     }
 
-    /** Half a hello costs its sender nothing, so those go first. The last few may be honest ones in two packets. */
     private boolean makeRoom(long nowNanos) {
-        if (hasRoom()) {
-            return true;
-        }
-        if (partial.size() > mostUnderWay / 8) {
-            partial.removeFirst().socket.cut();
-        } else if (nowNanos - replied.getFirst().repliedNanos > PATIENCE_NANOS) {
+        while (!hasRoom() && nowNanos - replied.getFirst().repliedNanos > patienceNanos) {
             replied.removeFirst().socket.cut();
+            patienceNanos = Math.max(LEAST_PATIENCE_NANOS, patienceNanos - PATIENCE_STEP_NANOS);
         }
         return hasRoom();
+    }
+
+    /** Half a message costs its sender nothing, so the bulky get no patience. An honest one is soon whole. */
+    private void count(Handshake handshake) {
+        ClientSocket socket = handshake.socket;
+        if (!socket.hasReplied() || socket.heldBytes() > 0 || socket.receivedBytes() > USUAL_BYTES) {
+            replied.remove(handshake);
+            if (bulky.add(handshake) && bulky.size() > mostBulky) {
+                bulky.removeFirst().socket.cut();
+            }
+        } else if (replied.add(handshake)) {
+            bulky.remove(handshake);
+            handshake.repliedNanos = System.nanoTime();
+        }
     }
 
     private void hear(Handshake handshake) {
@@ -141,7 +161,6 @@ final class HandshakeLoop {
 
     private void answer(Handshake handshake) {
         handshake.answered = true;
-        partial.add(handshake);
         handshake.socket.dateFrom(System.nanoTime());
         step(handshake);
     }
@@ -151,9 +170,8 @@ final class HandshakeLoop {
         socket.sendUnsent();
         int length = socket.receive(input, 0, ClientSocket.MOST_READ_BYTES);
         if (socket.isInHandshake() && !socket.hasInputEnded()) {
-            if (socket.hasReplied() && partial.remove(handshake)) {
-                handshake.repliedNanos = System.nanoTime();
-                replied.add(handshake);
+            if (!socket.hasOutputEnded()) {
+                count(handshake);
             }
             socket.watch(true);
             return;
@@ -161,6 +179,7 @@ final class HandshakeLoop {
         if (socket.isInHandshake()) {
             socket.close();
         } else {
+            patienceNanos = Math.min(MOST_PATIENCE_NANOS, patienceNanos + PATIENCE_STEP_NANOS);
             socket.unwatch();
             next.accept(socket, Arrays.copyOf(input, length));
         }
@@ -169,7 +188,7 @@ final class HandshakeLoop {
 
     private void forget(Handshake handshake) {
         oldestFirst.remove(handshake.socket.fd);
-        partial.remove(handshake);
+        bulky.remove(handshake);
         replied.remove(handshake);
         connectionCount.decrementAndGet();
     }

@@ -79,6 +79,39 @@ class HandshakeCrowdTest extends ListenerRig {
     }
 
     @Test
+    void aCrowdThatStallsAfterWholeHellosIsAnsweredWithoutWaitingForPlaces() throws Exception {
+        long startNanos = System.nanoTime();
+        byte[] hello = hello();
+        for (int i = 0; i < CROWD; i++) {
+            Socket socket = connectTcp();
+            clients.add(new RawClient(socket));
+            socket.getOutputStream().write(hello);
+            assertThat(socket.getInputStream().read()).isPositive();
+        }
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        // On a very slow machine the first ones time out.
+        if (System.nanoTime() - startNanos < Duration.ofSeconds(9).toNanos()) {
+            assertThat(listener.connections()).isEqualTo(CROWD + 1);
+        }
+    }
+
+    @Test
+    void handshakesThatSendMoreAfterOurReplyAreFew() throws Exception {
+        byte[] hello = hello();
+        long startNanos = System.nanoTime();
+        for (int i = 0; i < 700; i++) {
+            Socket socket = connectTcp();
+            socket.getOutputStream().write(hello);
+            assertThat(socket.getInputStream().read()).isPositive();
+            clients.add(new RawClient(socket).send("\27\3\3\77\0" + "\1".repeat(1_000)));
+        }
+        await(() -> listener.connections() <= 512);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .as("sooner than handshakes time out")
+                .isLessThan(Duration.ofSeconds(10));
+    }
+
+    @Test
     void theTableOfFilesNeedNotGrowWhenACrowdConnects() throws IOException {
         String size = Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*FDSize:\\s*(\\d+).*", "$1");
         assertThat(Long.parseLong(size)).isGreaterThanOrEqualTo(Math.min(maxConnections, Libc.fileLimit()));

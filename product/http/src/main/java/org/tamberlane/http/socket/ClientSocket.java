@@ -40,6 +40,7 @@ public final class ClientSocket {
     /** The arrival of a TLS record that is not whole yet. */
     private long recordNanos;
 
+    private long receivedBytes;
     private boolean replied;
     private boolean readFull;
     private boolean endExpected;
@@ -120,6 +121,7 @@ public final class ClientSocket {
             inputEnded = length != -Libc.EAGAIN && length != -Libc.EINTR;
             return at;
         }
+        receivedBytes += length;
         long earliestNanos = clock.earliestArrivalNanos(thread.clock);
         if (length >= Math.min(mostBytes, BACKED_UP_BYTES) && reading) {
             clock.setWatched(thread.clock, true, System.nanoTime());
@@ -257,6 +259,11 @@ public final class ClientSocket {
 
     public boolean isInHandshake() {
         return tls != null && !tls.isEstablished();
+    }
+
+    /** All that has been read so far, before decryption. */
+    public long receivedBytes() {
+        return receivedBytes;
     }
 
     /** Whether TLS has answered the client, as it does once a hello is whole. */
