@@ -64,8 +64,8 @@ public final class ConnectionLimit {
     }
 
     /** A smaller limit, for those of this one's connections that cost more. */
-    public ConnectionLimit part(int divisor) {
-        return new ConnectionLimit(() -> Math.max(FEWEST_CONNECTIONS, most.getAsLong() / divisor));
+    public LongSupplier part(int divisor) {
+        return () -> Math.max(FEWEST_CONNECTIONS, most.getAsLong() / divisor);
     }
 
     /**

@@ -38,6 +38,7 @@ final class InputPace extends ChannelDuplexHandler {
     private @Nullable Future<?> resumption;
     private volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
     private boolean paused;
+    private boolean held;
     private boolean free;
 
     /**
@@ -98,7 +99,7 @@ final class InputPace extends ChannelDuplexHandler {
     /** Decoders ask for more input whenever a read has brought them nothing whole. */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!paused) {
+        if (!isPaused()) {
             context.read();
         }
     }
@@ -115,7 +116,13 @@ final class InputPace extends ChannelDuplexHandler {
     }
 
     boolean isPaused() {
-        return paused;
+        return paused || held;
+    }
+
+    /** Stops the input for a reason other than its pace. */
+    void setHeld(boolean now) {
+        held = now;
+        onChange.run();
     }
 
     /** For the thread that answers, so that pipelined requests are paid for before they are served. */

@@ -31,7 +31,6 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -46,7 +45,7 @@ import org.tamberlane.node.port.Port;
 
 /** Turns what Netty decodes on one connection into blocking calls, one request after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
-final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implements LargeHeads.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
 
     /** Longer than clients and proxies usually keep a connection, so that none is closed just as it is used. */
@@ -98,7 +97,6 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private boolean ended;
     private boolean timedOut;
-    private volatile ConnectionLimit.@Nullable Place placeAmongLarge;
     private volatile boolean isEditor;
     private volatile boolean isInKeyedCall;
     private volatile long restedNanos = System.nanoTime();
@@ -154,7 +152,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         int textBytes = request.decoderResult() instanceof HttpMessageDecoderResult sizes ? sizes.totalSize() : 0;
         var head = new Head(request, textBytes + request.headers().size() * FewHeaders.HEAP_BYTES_EACH);
         offer(requestsWaiting.incrementAndGet() > MOST_REQUESTS_WAITING ? new End(false) : head);
-        if (head.heapBytes() > LARGE_BYTES || bytesWaiting.get() > mostBytesWaiting() + LARGE_BYTES) {
+        if (bytesWaiting.get() > mostBytesWaiting() + LARGE_BYTES) {
+            shared.large().joinAtOnce(this);
+        } else if (head.heapBytes() > LARGE_BYTES) {
             countAsLarge();
         }
     }
@@ -181,11 +181,16 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** For as long as it is open, since the decoder's buffers never shrink. */
+    /** Until it shows a key for edits or closes, since the decoder's buffers never shrink. */
     private void countAsLarge() {
-        if (placeAmongLarge == null) {
-            placeAmongLarge = Port.admit(channel, shared.large());
+        if (!isEditor) {
+            shared.large().join(this);
         }
+    }
+
+    @Override
+    public void setWaiting(boolean waiting) {
+        pace.setHeld(waiting);
     }
 
     @Override
@@ -197,6 +202,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
+        shared.large().leave(this);
         offer(new End(false));
     }
 
@@ -231,7 +237,6 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     void keep() {
         place.keep();
-        Optional.ofNullable(placeAmongLarge).ifPresent(ConnectionLimit.Place::keep);
         startKeyedCall(true);
     }
 
@@ -249,6 +254,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (byEditor && !isEditor) {
             isEditor = true;
             channel.eventLoop().execute(() -> {
+                if (bytesWaiting.get() <= EDITORS_BYTES_WAITING + LARGE_BYTES) {
+                    shared.large().leave(this);
+                }
                 pace.setFree();
                 setReading();
             });
@@ -257,7 +265,6 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     void rest() {
         place.rest();
-        Optional.ofNullable(placeAmongLarge).ifPresent(ConnectionLimit.Place::rest);
         if (isInKeyedCall) {
             restedNanos = System.nanoTime();
             isInKeyedCall = false;
@@ -267,7 +274,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    void hangUp() {
+    @Override
+    public void hangUp() {
         Port.closeAtOnce(channel);
     }
 

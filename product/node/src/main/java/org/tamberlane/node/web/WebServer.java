@@ -29,11 +29,11 @@ public final class WebServer implements AutoCloseable {
 
     private static final Duration TURN = Duration.ofMillis(10);
 
-    /** One connection in so many may have sent a large head. */
+    /** One connection in so many may have sent a large head and no key for edits. */
     private static final int LARGE_DIVISOR = 16;
 
     /** What a port's connections share. */
-    record Shared(Turns turns, ConnectionLimit large, AtomicInteger paused) {}
+    record Shared(Turns turns, LargeHeads large, AtomicInteger paused) {}
 
     private final Turns turns = new Turns();
     private final AtomicInteger calls = new AtomicInteger();
@@ -58,7 +58,7 @@ public final class WebServer implements AutoCloseable {
 
     /** Returns the port. */
     public int listen(Address address) {
-        var shared = new Shared(turns, limit.part(LARGE_DIVISOR), new AtomicInteger());
+        var shared = new Shared(turns, new LargeHeads(limit.part(LARGE_DIVISOR), loop), new AtomicInteger());
         return Port.open(address, loop, limit, (channel, place) -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));

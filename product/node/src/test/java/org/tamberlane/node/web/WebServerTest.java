@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.port.ConnectionLimit;
 
@@ -117,6 +119,41 @@ class WebServerTest {
         } finally {
             for (Socket socket : crowd) {
                 socket.close();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {22_000, 30_000})
+    void everyEditOfABurstWithLargeHeadsIsAnswered(int cookieBytes) throws Exception {
+        int burst = 100;
+        List<Socket> editors = new ArrayList<>();
+        try (var roomy = new WebServer(null, new ConnectionLimit(() -> 512))) {
+            roomy.mount("/keyed", request -> {
+                request.keepConnection();
+                request.answerText(200, new String(request.body().readAllBytes(), UTF_8));
+            });
+            port = roomy.listen(new Address("127.0.0.1", 0));
+            String head = "POST /keyed HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 4\r\n"
+                    + "Cookie: " + "a".repeat(cookieBytes) + "\r\n\r\n";
+            for (int i = 0; i < burst; i++) {
+                editors.add(new Socket("127.0.0.1", port));
+            }
+            for (Socket editor : editors) {
+                editor.getOutputStream().write(head.getBytes(UTF_8));
+            }
+            for (Socket editor : editors) {
+                assertThat(editor.getInputStream().read()).isEqualTo('H');
+            }
+
+            for (Socket editor : editors) {
+                editor.getOutputStream().write("kept".getBytes(UTF_8));
+                assertThat(new String(editor.getInputStream().readAllBytes(), UTF_8))
+                        .endsWith("kept");
+            }
+        } finally {
+            for (Socket editor : editors) {
+                editor.close();
             }
         }
     }
