@@ -169,6 +169,16 @@ class CsvTest {
                 "id;blocked_segments\na;7|1,234,567",
                 "id;blocked_segments\na;12,345, 67,890",
                 "id;blocked_segments\na;12345,00",
+                "id;blocked_segments\na;1,23,456",
+                "id;blocked_segments\na;7|12,34,56,789.00",
+                "id;blocked_segments\na;12,345\u00a0",
+                "id;blocked_segments\na;\u00a012,345",
+                "id;blocked_segments\na;12,345,\u00a067,890",
+                "id;blocked_segments\na;12,345,",
+                "id;blocked_segments\na;'12,345",
+                "id;blocked_segments\na;12.345\u00a0",
+                "id;blocked_segments\na;1 23 456",
+                "id;hours_of_week\na;33,00\u202f",
                 "id;blocked_segments\na;1,23457E+11",
                 "id;blocked_segments\na;12.345",
                 "id;blocked_segments\na;12345.0",
@@ -199,6 +209,11 @@ class CsvTest {
             Plan/new,"$1,250.00"/id,daily_budget/z,5        | row 2 looks like a campaign
             spring-sale,/id,total_budget/z,                 | row 1 looks like a campaign
             pasued,spring-sale/status,id/paused,z           | row 1 looks like a campaign
+            a;paused/id,status/z,paused                     | row 1 looks like a campaign
+            Plan/spring-sale\t5/id;daily_budget/z;5         | row 2 looks like a campaign
+            paused,spring-sale/id,status/z,paused           | row 1 looks like a campaign
+            USA;spring-sale\u00a0/id,countries/z,USA         | row 1 looks like a campaign
+            5,new,"[{}]"/id,creatives,daily_budget/z,[],5   | row 1 looks like a campaign
             id,status/a,paused//id,daily_budget,bid_cpm/b,5,1 | rows 1 and 4 are both headers
             id;status/a;paused/id,daily_budget,bid_cpm/b,5,1  | rows 1 and 3 are both headers
             id,segments/a,7/ID,deals/b,8                    | rows 1 and 3 are both headers

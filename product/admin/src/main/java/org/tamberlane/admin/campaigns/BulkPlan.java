@@ -5,16 +5,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
@@ -63,8 +66,16 @@ record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVer
 
     private record Parsed(Row row, String id, Edit edit) {}
 
-    boolean isStored(String id) {
-        return shards.readLatest(id, reports -> reports.packedCampaign(id).isPresent());
+    /** For one thread. A file's titles can hold thousands of words, so each shard catches up only once. */
+    Predicate<String> storedIds() {
+        Set<Shard> caughtUp = new HashSet<>();
+        return id -> {
+            Shard shard = shards.of(id);
+            if (caughtUp.add(shard)) {
+                shard.catchUp();
+            }
+            return shard.read(books -> books.reports().packedCampaign(id).isPresent());
+        };
     }
 
     /** Throws a problem that names the rows at fault, if any is. */

@@ -94,7 +94,7 @@ public final class BulkRoutes {
     private void write(Call call, InputStream body, BulkPlan planner, Writer writer) throws IOException {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
-        List<Row> rows = fileType(call).read(body, planner::isStored, call.ticket()::take);
+        List<Row> rows = fileType(call).read(body, planner.storedIds(), call.ticket()::take);
         List<Planned> plan = check(call, planner, rows, "nothing was changed");
         if (dryRun) {
             Tally.sendDryRun(plan, Planned::kind, Planned::change, call.reply());

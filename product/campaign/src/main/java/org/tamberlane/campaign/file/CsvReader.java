@@ -33,18 +33,15 @@ final class CsvReader {
     private CsvReader() {}
 
     static List<Row> read(BufferedReader text, RowMeter meter, Predicate<String> isStored) throws IOException {
-        Layout layout = findLayout(peek(text));
+        String head = peek(text);
+        Layout layout = findLayout(head);
         var sheet = new Sheet(layout.headings(), layout.separator());
+        checkTitles(head, layout.headerRow(), sheet, isStored);
         List<Row> rows = new ArrayList<>();
         int number = 1;
         try (CsvParser parser = parser(text, layout.separator())) {
             for (List<String> cells = next(parser); cells != null; number++, cells = next(parser)) {
                 meter.endRow();
-                if (number < layout.headerRow() && sheet.looksLikeCampaign(cells, isStored)) {
-                    throw new UnreadableFileException("row " + number
-                            + " looks like a campaign, but is above the header in row " + layout.headerRow()
-                            + "; move the header to the top, or delete the row if it is a title");
-                }
                 if (number > layout.headerRow() && !cells.stream().allMatch(String::isEmpty)) {
                     if (isPlainlyAHeader(cells)) {
                         throw twoHeaders(layout.headerRow(), number);
@@ -58,6 +55,21 @@ final class CsvReader {
                     "row " + number + " is not valid CSV; check its quotation marks: " + e.getOriginalMessage());
         }
         return rows;
+    }
+
+    /** Under every separator, since a row may have been pasted from another file. */
+    private static void checkTitles(String head, int headerRow, Sheet sheet, Predicate<String> isStored)
+            throws IOException {
+        for (char separator : SEPARATORS) {
+            List<List<String>> rows = firstRows(head, separator);
+            for (int number = 1; number < headerRow && number <= rows.size(); number++) {
+                if (sheet.looksLikeCampaign(rows.get(number - 1), isStored)) {
+                    throw new UnreadableFileException("row " + number
+                            + " looks like a campaign, but is above the header in row " + headerRow
+                            + "; move the header to the top, or delete the row if it is a title");
+                }
+            }
+        }
     }
 
     private static String peek(BufferedReader text) throws IOException {

@@ -14,12 +14,15 @@ final class Lists {
     /** As in 33,00 and 1,2E+11. */
     private static final String DECIMALS = "\\d{1,18},0{1,2}|\\d,\\d{1,18}E\\+\\d{1,3}";
 
+    /** What is not seen around an entry: any space, or a spreadsheet's mark for text. */
+    private static final String PADDING = "\\s\\h\\p{Cf}'";
+
     private static final Pattern DECIMAL_COMMA = entry(DECIMALS);
-    private static final Pattern ANY_COMMA = entry(DECIMALS + "|[1-9]\\d{0,2}(?:,\\d{3}){1,6}(?:\\.0{1,2})?");
+    private static final Pattern ANY_COMMA = entry(DECIMALS + "|" + grouped(",") + "(?:\\.0{1,2})?");
 
     /** As in 12.345, 12 345 and 12345.0. A spreadsheet formats only whole cells. */
-    private static final Pattern FORMATTED =
-            Pattern.compile("[1-9]\\d{0,2}(?:[.'’\\h]\\d{3}){1,6}(?:[.,]0{1,2})?|\\d{1,18}\\.0{1,2}");
+    private static final Pattern FORMATTED = Pattern.compile(
+            "[%1$s]*+(?:%2$s(?:[.,]0{1,2})?|\\d{1,18}\\.0{1,2})[%1$s]*+".formatted(PADDING, grouped("[.'’\\h]")));
 
     private Lists() {}
 
@@ -53,8 +56,13 @@ final class Lists {
         return entries;
     }
 
+    /** Digits in groups of three, or as in India: 1,23,456. */
+    private static String grouped(String mark) {
+        return "(?:[1-9]\\d{0,2}(?:%1$s\\d{3}){1,6}|[1-9]\\d?(?:%1$s\\d{2}){1,8}%1$s\\d{3})".formatted(mark);
+    }
+
     /** Finds it between separators other than a bare comma. */
     private static Pattern entry(String form) {
-        return Pattern.compile("(?<![^|;\\s])(?:" + form + ")(?=$|[|;\\s]|,\\s)");
+        return Pattern.compile("(?<![^|;%1$s])(?:%2$s)(?=,?(?:$|[|;%1$s]))".formatted(PADDING, form));
     }
 }

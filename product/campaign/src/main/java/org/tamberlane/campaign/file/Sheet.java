@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,7 @@ final class Sheet {
     private static final byte CELL_END = (byte) 0xff;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,18})(?:[.,]0{1,2})?");
+    private static final Pattern OBJECTS = Pattern.compile("\\[\\s*\\{");
     private static final Map<String, String> ZONES_BY_LOWER_CASE =
             TimeZones.names().stream().collect(Collectors.toMap(Sheet::lowerCase, zone -> zone));
 
@@ -85,19 +87,29 @@ final class Sheet {
         return 0;
     }
 
-    /** Whether the row has an id, which is either stored or beside a status or an amount, as a new campaign's is. */
+    /**
+     * Whether the row has a stored id or creatives in any cell, since its columns may be in another order, or has an id
+     * beside a status or an amount.
+     */
     boolean looksLikeCampaign(List<String> cells, Predicate<String> isStored) {
+        if (cells.stream()
+                .anyMatch(cell -> idIn(cell).filter(isStored).isPresent()
+                        || OBJECTS.matcher(cell).lookingAt())) {
+            return true;
+        }
         Map<Column, String> filled = new HashMap<>();
         positions.forEach((column, position) -> {
             if (position < cells.size() && !cells.get(position).isEmpty()) {
                 filled.put(column, cells.get(position));
             }
         });
-        String id = value(Column.ID, filled.getOrDefault(Column.ID, "")).asText();
-        return Value.isId(id)
-                && (isStored.test(id)
-                        || filled.entrySet().stream()
-                                .anyMatch(cell -> isStatusOrAmount(cell.getKey(), cell.getValue())));
+        return idIn(filled.getOrDefault(Column.ID, "")).isPresent()
+                && filled.entrySet().stream().anyMatch(cell -> isStatusOrAmount(cell.getKey(), cell.getValue()));
+    }
+
+    private Optional<String> idIn(String cell) {
+        return Optional.of(value(Column.ID, cell.replace('\u00a0', ' ').strip()).asText())
+                .filter(Value::isId);
     }
 
     private static boolean isStatusOrAmount(Column column, String cell) {
