@@ -3,10 +3,14 @@ package org.tamberlane.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.http.RawClient.post;
 
+import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -28,6 +32,31 @@ class ConnectionEndTest extends ListenerRig {
         client.send(WIN.repeat(WINS)).socket.shutdownOutput(); // Over TLS, with a close_notify.
         thaw.release();
         await(() -> wins.get() == WINS);
+    }
+
+    @Test
+    void aSenderThatWaitsAtAClosedWindowHearsOfTheEnd() throws Exception {
+        // Nothing is read while a bid request waits behind a notice.
+        RawClient client = connect().send(WIN + echo("a"));
+        await(() -> wins.get() == 1);
+        var sent = new AtomicInteger();
+        var sending = new FutureTask<>(() -> {
+            while (true) {
+                client.send("\r\n".repeat(8_000));
+                sent.incrementAndGet();
+            }
+        });
+        Thread.startVirtualThread(sending);
+        for (int before = 0; before == 0 || sent.get() > before; sleep(Duration.ofMillis(500))) {
+            before = sent.get();
+        }
+
+        listener.close();
+
+        assertThat(sending)
+                .failsWithin(Duration.ofSeconds(12))
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(IOException.class);
     }
 
     @Test

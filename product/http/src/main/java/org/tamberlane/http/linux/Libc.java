@@ -24,7 +24,10 @@ public final class Libc {
     static final int NONBLOCK = 0x800;
 
     private static final int MSG_NOSIGNAL = 0x4000;
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_LINGER = 13;
     private static final int FIONREAD = 0x541B;
+    private static final int SIOCOUTQNSD = 0x894B;
     private static final int RLIMIT_NOFILE = 7;
     private static final int F_DUPFD_CLOEXEC = 1030;
 
@@ -48,6 +51,7 @@ public final class Libc {
     private static final MemorySegment SEND = find("send");
     private static final MemorySegment SENDMSG = find("sendmsg");
     private static final MemorySegment SHUTDOWN = find("shutdown");
+    private static final MemorySegment SETSOCKOPT = find("setsockopt");
     private static final MemorySegment IOCTL = find("ioctl");
     private static final MemorySegment CLOSE = find("close");
     private static final MemorySegment GETRLIMIT = find("getrlimit");
@@ -72,15 +76,32 @@ public final class Libc {
 
     /** How many bytes wait to be read. */
     public static int unreadBytes(int socket) {
+        return queuedBytes(socket, FIONREAD);
+    }
+
+    /** How many bytes the kernel has yet to send for the first time. */
+    public static int unsentBytes(int socket) {
+        return queuedBytes(socket, SIOCOUTQNSD);
+    }
+
+    private static int queuedBytes(int socket, int queue) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment count = arena.allocate(JAVA_INT);
-            call(IOCTL, socket, FIONREAD, count.address(), 0, 0);
+            call(IOCTL, socket, queue, count.address(), 0, 0);
             return count.get(JAVA_INT, 0);
         }
     }
 
     public static void shutdown(int socket, int how) {
         call(SHUTDOWN, socket, how, 0, 0, 0);
+    }
+
+    /** Has {@link #close} reset the connection. */
+    public static void resetOnClose(int socket) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment linger = arena.allocateFrom(JAVA_INT, 1, 0);
+            call(SETSOCKOPT, socket, SOL_SOCKET, SO_LINGER, linger.address(), linger.byteSize());
+        }
     }
 
     public static void close(int file) {

@@ -23,6 +23,8 @@ public final class ClientSocket {
     /** A read this large may have left bytes with a sender whose window had closed. */
     private static final int BACKED_UP_BYTES = 48 * 1024;
 
+    private static final int MAY_FILL_WINDOW_BYTES = 16 * 1024;
+
     /** Two padded alerts, which is less than any notice. */
     private static final int TLS_FAREWELL_BYTES = 96;
 
@@ -290,8 +292,19 @@ public final class ClientSocket {
         if (unsent == null && !outputEnded) {
             endOutput();
         }
-        Libc.shutdown(fd, Libc.SHUT_RDWR);
+        shutDown();
         dropOutput();
+    }
+
+    /**
+     * For any thread, while the socket is open. A window that has closed never opens after this, so its sender would send
+     * nothing that draws a reset, and wait for minutes. But a reset must not destroy answers that are still to leave.
+     */
+    void shutDown() {
+        Libc.shutdown(fd, Libc.SHUT_RDWR);
+        if (Libc.unreadBytes(fd) >= MAY_FILL_WINDOW_BYTES && Libc.unsentBytes(fd) == 0) {
+            Libc.resetOnClose(fd);
+        }
     }
 
     private void dropOutput() {

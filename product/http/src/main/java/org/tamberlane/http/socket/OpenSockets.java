@@ -31,7 +31,7 @@ public final class OpenSockets {
         while (count - dropped.size() > most && !keyless.isEmpty()) {
             ClientSocket oldest = keyless.removeFirst();
             dropped.add(oldest);
-            Libc.shutdown(oldest.fd, Libc.SHUT_RDWR);
+            oldest.shutDown();
         }
     }
 
