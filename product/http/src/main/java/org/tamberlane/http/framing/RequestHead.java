@@ -40,12 +40,14 @@ final class RequestHead {
         return copy;
     }
 
-    void readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
+    /** Returns false for a fault in the target, which leaves the framing plain. */
+    boolean readRequestLine(byte[] bytes, int start, int end) throws RefusedException {
         int methodEnd = Ascii.tokenEnd(bytes, start, end);
-        int space = Ascii.indexBelow('!', bytes, methodEnd + 1, end);
-        require(methodEnd > start && bytes[methodEnd] == ' ' && space > methodEnd + 1 && bytes[space] == ' ');
-        http10 = Ascii.equals(bytes, space + 1, end, "HTTP/1.0");
-        require(http10 || Ascii.equals(bytes, space + 1, end, "HTTP/1.1"));
+        int space = end - " HTTP/1.1".length();
+        require(methodEnd > start && bytes[methodEnd] == ' ' && space > methodEnd);
+        reset();
+        closes = http10 = Ascii.equals(bytes, space, end, " HTTP/1.0");
+        require(http10 || Ascii.equals(bytes, space, end, " HTTP/1.1"));
         if (Ascii.equals(bytes, start, methodEnd, "POST")) {
             method = Request.Method.POST;
         } else {
@@ -53,13 +55,24 @@ final class RequestHead {
         }
         targetStart = methodEnd + 1 - start;
         targetEnd = space - start;
-        contentLength = NO_LENGTH;
-        receivedMillis = Request.NOT_STAMPED;
-        closes = http10;
-        chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
+        return space > methodEnd + 1 && Ascii.indexBelow('!', bytes, methodEnd + 1, end) == space;
     }
 
-    void readHeader(byte[] bytes, int start, int end) throws RefusedException {
+    void reset() {
+        contentLength = NO_LENGTH;
+        receivedMillis = Request.NOT_STAMPED;
+        closes = http10 = chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
+    }
+
+    /** Takes the start of a header that is too long to read, which must have no say in the framing. */
+    static void passHeader(byte[] bytes, int start, int end) throws RefusedException {
+        int colon = colonOf(bytes, start, end - 1);
+        require(!Ascii.equalsIgnoreCase(bytes, start, colon, "content-length")
+                && !Ascii.equalsIgnoreCase(bytes, start, colon, "transfer-encoding"));
+    }
+
+    /** Returns false for a fault that leaves the framing plain. */
+    boolean readHeader(byte[] bytes, int start, int end) throws RefusedException {
         int colon = colonOf(bytes, start, end);
         int from = Ascii.skipBlanks(bytes, colon + 1, end);
         int to = Ascii.trimBlanks(bytes, from, end);
@@ -83,9 +96,19 @@ final class RequestHead {
                     || Ascii.equalsIgnoreCase(bytes, from, to, "x-gzip");
             unknownEncoding |= !gzipped && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "tamberlane-received")) {
-            int minus = Ascii.indexOf(bytes, from, to, '-');
+            return readReceived(bytes, from, to);
+        }
+        return true;
+    }
+
+    private boolean readReceived(byte[] bytes, int from, int to) {
+        int minus = Ascii.indexOf(bytes, from, to, '-');
+        try {
             receivedMillis =
                     minus < 0 ? millis(bytes, from, to) : millis(bytes, from, minus) - millis(bytes, minus + 1, to);
+            return true;
+        } catch (RefusedException e) {
+            return false;
         }
     }
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After {@link #feed}, call {@link #peek} and {@link #advance} for each request, then {@link #keepRest}. Requests
  * are read in the array that was fed, and only leftover bytes are copied, so a connection between requests holds no
- * buffer. A request that is refused for the size of its body is skipped. After any other refusal the stream can't be
- * followed, and all further bytes are ignored.
+ * buffer. A request that is refused is skipped, if it is plain where it ends. Otherwise the stream can't be followed, and
+ * all further bytes are ignored.
  */
 public final class RequestReader {
     public static final int MAX_HEAD_BYTES = 16 * 1024;
@@ -22,6 +22,8 @@ public final class RequestReader {
     private enum Expecting {
         REQUEST_LINE,
         HEADER,
+        /** The rest of a line that is longer than a head may be. */
+        LONG_LINE,
         BODY,
         CHUNK_SIZE,
         CHUNK,
@@ -49,6 +51,9 @@ public final class RequestReader {
     private long missingBytes;
     private int trailerBytes;
     private boolean skipping;
+    /** Why the request is being skipped, until {@link #peek} has told of it. */
+    private @Nullable Refusal untold;
+
     private boolean lost;
     private boolean bodyDropped;
 
@@ -75,19 +80,18 @@ public final class RequestReader {
 
     /** The oldest request that has not been passed, or null if it is unfinished. */
     public @Nullable Request peek() throws RefusedException {
-        try {
-            while (expecting != Expecting.NOTHING) {
-                boolean inContent = expecting == Expecting.BODY || expecting == Expecting.CHUNK;
-                if (lost || !(inContent ? readContent() : readLine())) {
-                    return null;
-                }
-                if (skipping && expecting == Expecting.NOTHING) {
-                    advance();
-                }
+        while (expecting != Expecting.NOTHING) {
+            if (lost || !readPart()) {
+                return null;
             }
-        } catch (RefusedException e) {
-            lost = e.refusal() != Refusal.BODY_TOO_LARGE;
-            throw e;
+            if (skipping && expecting == Expecting.NOTHING) {
+                advance();
+            }
+            Refusal refusal = untold;
+            if (refusal != null) {
+                untold = null;
+                throw new RefusedException(refusal);
+            }
         }
         request.locate(bytes, start, start + bodyStart, start + (bodyDropped ? bodyStart : bodyEnd));
         return request;
@@ -117,7 +121,7 @@ public final class RequestReader {
 
     /** True, once, for an unfinished request whose client waits for {@code 100 Continue}. */
     public boolean takeExpectation() {
-        if (expecting == Expecting.REQUEST_LINE || expecting == Expecting.HEADER || !head.expectsContinue) {
+        if (expecting.compareTo(Expecting.BODY) < 0 || !head.expectsContinue) {
             return false;
         }
         head.expectsContinue = false;
@@ -183,6 +187,49 @@ public final class RequestReader {
         start = 0;
     }
 
+    private boolean readPart() throws RefusedException {
+        try {
+            return switch (expecting) {
+                case BODY, CHUNK -> readContent();
+                case LONG_LINE -> passLongLine();
+                default -> readLine();
+            };
+        } catch (RefusedException e) {
+            lost = true;
+            throw e;
+        }
+    }
+
+    private void skip(Refusal refusal) {
+        if (!skipping) {
+            skipping = true;
+            untold = refusal;
+        }
+    }
+
+    private boolean passLongLine() throws RefusedException {
+        int to = Ascii.lineEnd(bytes, start + cursor, end);
+        if (to < 0) {
+            cursor = Math.max(cursor, end - start - 1); // The last byte may be the CR.
+            return false;
+        }
+        cursor = to + 2 - start;
+        expecting = Expecting.HEADER;
+        return true;
+    }
+
+    /** The head has passed its limit in this line. Once it is being skipped, the limit is for each line alone. */
+    private void skipHead(int from, int to) throws RefusedException {
+        if (expecting == Expecting.REQUEST_LINE) {
+            head.reset();
+            expecting = Expecting.LONG_LINE;
+        } else if (skipping) {
+            RequestHead.passHeader(bytes, from, to);
+            expecting = Expecting.LONG_LINE;
+        }
+        skip(Refusal.HEAD_TOO_LARGE);
+    }
+
     private boolean readContent() {
         int taken = (int) Math.min(missingBytes, end - start - cursor);
         if (cursor != bodyEnd) {
@@ -200,13 +247,18 @@ public final class RequestReader {
 
     private boolean readLine() throws RefusedException {
         int from = start + cursor;
-        int allowed = MAX_HEAD_BYTES - (expecting.compareTo(Expecting.BODY) < 0 ? cursor : trailerBytes);
+        boolean inHead = expecting.compareTo(Expecting.BODY) < 0;
+        int allowed = MAX_HEAD_BYTES - (inHead && !skipping ? cursor : trailerBytes);
         int to = Ascii.lineEnd(bytes, from, Math.min(end, from + allowed));
         if (to < 0) {
-            if (end - from >= allowed) {
+            if (end - from < allowed) {
+                return false;
+            }
+            if (!inHead) {
                 throw new RefusedException(Refusal.HEAD_TOO_LARGE);
             }
-            return false;
+            skipHead(from, from + allowed);
+            return true;
         }
         cursor = to + 2 - start;
         expecting = switch (expecting) {
@@ -215,7 +267,7 @@ public final class RequestReader {
             case CHUNK_SIZE -> readChunkSize(from, to);
             case CHUNK_END -> readChunkEnd(from, to);
             case TRAILER -> readTrailer(from, to);
-            case BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
+            case LONG_LINE, BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
         };
         return true;
     }
@@ -225,13 +277,17 @@ public final class RequestReader {
             advance();
             return Expecting.REQUEST_LINE;
         }
-        head.readRequestLine(bytes, from, to);
+        if (!head.readRequestLine(bytes, from, to)) {
+            skip(Refusal.MALFORMED);
+        }
         return Expecting.HEADER;
     }
 
     private Expecting readHeader(int from, int to) throws RefusedException {
         if (from < to) {
-            head.readHeader(bytes, from, to);
+            if (!head.readHeader(bytes, from, to)) {
+                skip(Refusal.MALFORMED);
+            }
             return Expecting.HEADER;
         }
         bodyStart = bodyEnd = cursor;
@@ -270,12 +326,10 @@ public final class RequestReader {
         return Expecting.TRAILER;
     }
 
-    private Expecting expectContent(long length, Expecting next) throws RefusedException {
+    private Expecting expectContent(long length, Expecting next) {
         missingBytes = length;
-        if (!skipping && bodyEnd - bodyStart + length > maxBodyBytes) {
-            skipping = true;
-            expecting = next;
-            throw new RefusedException(Refusal.BODY_TOO_LARGE);
+        if (bodyEnd - bodyStart + length > maxBodyBytes) {
+            skip(Refusal.BODY_TOO_LARGE);
         }
         return next;
     }

@@ -113,6 +113,57 @@ class RequestReaderTest {
         assertThat(seen).containsExactly("BODY_TOO_LARGE", "/1", "BODY_TOO_LARGE", "/2");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 1000, 100_000})
+    void skipsAFaultyHeadWhoseRequestPlainlyEnds(int pieceBytes) {
+        String inside = "GET /inside HTTP/1.1\r\n\r\n";
+        String length = "Content-Length: " + inside.length() + "\r\n";
+        String line = "POST /a HTTP/1.1\r\n";
+        String large = "x".repeat(40_000);
+        for (String head : List.of(
+                "POST /a?price=1 USD HTTP/1.1\r\n" + length,
+                line + "Tamberlane-Received: now\r\n" + length,
+                "POST /a b HTTP/1.1\r\nTamberlane-Received: now\r\nCookie: " + large + "\r\n" + length)) {
+            assertThat(readInPieces(head + "\r\n" + inside + "GET /1 HTTP/1.1\r\n\r\n", pieceBytes))
+                    .containsExactly("MALFORMED", "/1");
+        }
+        for (String head : List.of(
+                "POST /" + large + " HTTP/1.1\r\n" + length,
+                line + length + "Cookie: " + large + "\r\n",
+                line + "Cookie: " + large + "\r\n" + length,
+                line + "A: b\r\n".repeat(2_727) + length + "A: b\r\n".repeat(4_000))) {
+            assertThat(readInPieces((head + "\r\n" + inside + "GET /1 HTTP/1.1\r\n\r\n").repeat(2), pieceBytes))
+                    .containsExactly("HEAD_TOO_LARGE", "/1", "HEAD_TOO_LARGE", "/1");
+        }
+    }
+
+    @Test
+    void readsNothingBehindARequestOfDoubtfulLength() {
+        for (String header : List.of(
+                "Content-Length: " + "0".repeat(20_000) + "24",
+                "Transfer-Encoding: " + " ".repeat(20_000) + "chunked",
+                "Content-Length : 24",
+                "Cookie: " + "x".repeat(20_000) + "\nContent-Length: 24")) {
+            assertThat(readInPieces("POST /a b HTTP/1.1\r\n" + header + "\r\n\r\nGET /inside HTTP/1.1\r\n\r\n", 1000))
+                    .containsOnly("MALFORMED");
+        }
+    }
+
+    private static List<String> readInPieces(String text, int pieceBytes) {
+        byte[] stream = bytes(text);
+        var reader = new RequestReader(4096, new Gunzip());
+        List<String> seen = new ArrayList<>();
+        int mostHeld = 0;
+        for (int at = 0; at < stream.length; at += pieceBytes) {
+            reader.feed(stream, at, Math.min(stream.length, at + pieceBytes));
+            readAll(reader, seen);
+            reader.keepRest();
+            mostHeld = Math.max(mostHeld, reader.heldBytes());
+        }
+        assertThat(mostHeld).isLessThan(2 * RequestReader.MAX_HEAD_BYTES);
+        return seen;
+    }
+
     private static void readAll(RequestReader reader, List<String> seen) {
         try {
             for (Request request; (request = reader.peek()) != null; reader.advance()) {
