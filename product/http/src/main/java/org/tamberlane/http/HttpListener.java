@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tamberlane.http.linux.Libc;
@@ -38,8 +39,9 @@ public final class HttpListener implements AutoCloseable {
                 this::place);
         Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
         balance = new Balance(settings.threads(), System.nanoTime());
+        var heldBytes = new AtomicLong();
         for (int i = 0; i < settings.threads(); i++) {
-            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i)));
+            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i), heldBytes));
         }
         int loops = settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2);
         handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve))

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,10 @@ final class Worker {
     final long idleNanos;
 
     private final ListenerSettings settings;
+    /** This worker's share. It may hold more while all together are within their limit. */
     private final long mostHeldBytes;
+
+    private final AtomicLong heldByAll;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final List<Worker> all;
     private final BusyMeter busy;
@@ -82,7 +86,13 @@ final class Worker {
     private boolean stopping;
     private boolean draining;
 
-    Worker(ListenerSettings settings, Function<Answers, RequestHandler> handlers, List<Worker> all, BusyMeter busy) {
+    Worker(
+            ListenerSettings settings,
+            Function<Answers, RequestHandler> handlers,
+            List<Worker> all,
+            BusyMeter busy,
+            AtomicLong heldByAll) {
+        this.heldByAll = heldByAll;
         this.all = all;
         this.busy = busy;
         this.settings = settings;
@@ -227,7 +237,7 @@ final class Worker {
             round.get(i).settle();
         }
         round.clear();
-        if (heldBytes > mostHeldBytes) {
+        if (holdsOver(mostHeldBytes)) {
             evict();
         }
     }
@@ -288,11 +298,15 @@ final class Worker {
         holders.sort(comparing(Connection::isKeyed)
                 .thenComparing(comparingInt(Connection::heldBytes).reversed()));
         for (Connection each : holders) {
-            if (each.heldBytes() > 0 && heldBytes > (each.isKeyed() ? mostHeldBytes : mostHeldBytes * 3 / 4)) {
+            if (each.heldBytes() > 0 && holdsOver(each.isKeyed() ? mostHeldBytes : mostHeldBytes * 3 / 4)) {
                 each.evict();
                 each.settle();
             }
         }
+    }
+
+    private boolean holdsOver(long shareBytes) {
+        return heldBytes > shareBytes && heldByAll.get() > shareBytes * settings.threads();
     }
 
     private void cutIdle() {
@@ -310,7 +324,10 @@ final class Worker {
     }
 
     void countHeld(int moreBytes) {
-        heldBytes += moreBytes;
+        if (moreBytes != 0) {
+            heldBytes += moreBytes;
+            heldByAll.addAndGet(moreBytes);
+        }
     }
 
     /** Thousands of clients may leave at once, so each turn closes only some. */
