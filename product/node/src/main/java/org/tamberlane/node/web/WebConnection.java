@@ -202,8 +202,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
 
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
-        shared.large().leave(this);
         offer(new End(false));
+        shared.large().leave(this);
     }
 
     @Override
