@@ -50,7 +50,7 @@ class AbsurdPeerTest {
     private final ReplicaEndpoint replica = new ReplicaEndpoint(
             0,
             "ledger",
-            () -> new ReplicaView(1, "ledger", List.of("ledger")),
+            () -> new ReplicaView(1, "ledger", List.of("ledger"), false),
             this::fromLeader,
             leader::receive,
             new SplittableRandom(1),

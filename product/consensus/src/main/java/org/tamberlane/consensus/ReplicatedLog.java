@@ -170,6 +170,11 @@ public final class ReplicatedLog<R> {
         return guard.stage();
     }
 
+    /** Whether the stage is the first. This never waits for the disk. */
+    public boolean isPolling() {
+        return guard.isPolling();
+    }
+
     public boolean isReplaying() {
         return guard.isReplaying();
     }

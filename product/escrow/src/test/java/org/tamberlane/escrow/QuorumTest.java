@@ -3,6 +3,7 @@ package org.tamberlane.escrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,8 +40,10 @@ class QuorumTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final PermitPoll poll = new PermitPoll(0, 0, 0);
     private BiPredicate<String, String> carries = (_, _) -> true;
+    private Set<String> gated = Set.of();
     private FeedPosition applied = FeedPosition.START;
     private @Nullable String leader;
+    private boolean ticksWithQueries = true;
     private int queries;
     private long nowNanos;
     /** When the broker last renewed through the log. */
@@ -262,6 +265,59 @@ class QuorumTest {
     }
 
     @Test
+    void aReplicaAtItsGateMakesNoMajorityForAnEdit() {
+        gated = Set.of("c");
+        carries = within("a", "b", "c");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+
+        assertThat(stepsIn(edit, 400)).endsWith(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void aReplicaAtItsGateThatAnswersFirstRefusesNoEdit() {
+        gated = Set.of("c");
+        carries = within("a", "b", "c");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        assertThat(stepsIn(edit, 200)).doesNotContain(Step.NO_MAJORITY);
+
+        carries = within("a", "b", "c", "d");
+        assertThat(stepsIn(edit, 3_000)).doesNotContain(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void aBulkEditIsRefusedSoonOnceItHasNeitherLeaderNorMajority() {
+        leader = "c";
+        carries = within("a", "b");
+        PendingEdit committing = arrive(EditScope.BULK);
+        committing.propose(100, false, nowNanos);
+        PendingEdit settling = arrive(EditScope.BULK);
+        settling.propose(100, false, nowNanos);
+        settling.committed(new FeedPosition(9, 0));
+        settling.close(nowNanos);
+        assertThat(stepsIn(committing, 1_000)).doesNotContain(Step.NO_MAJORITY);
+        assertThat(stepsIn(settling, 1_000)).doesNotContain(Step.NO_MAJORITY);
+
+        leader = null;
+        for (PendingEdit edit : List.of(committing, settling)) {
+            assertThat(stepsIn(edit, 800)).endsWith(Step.NO_MAJORITY);
+            edit.close(nowNanos);
+        }
+        run(7_000);
+        assertThat(replicas.get("a").hasPendingHolds()).isFalse();
+    }
+
+    @Test
+    void aBulkEditWaitsOutAnElectionAndCostsNoPermit() {
+        PendingEdit edit = arrive(EditScope.BULK);
+        edit.propose(100, false, nowNanos);
+
+        assertThat(stepsIn(edit, 3_000)).doesNotContain(Step.NO_MAJORITY);
+        assertThat(permitMillis()).isGreaterThan(1_300);
+    }
+
+    @Test
     void anEditThatMayYetCommitKeepsItsHoldAfterItsRefusal() {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.propose(100, true, nowNanos);
@@ -274,6 +330,21 @@ class QuorumTest {
 
     private PendingEdit arrive(EditScope scope) {
         return new PendingEdit(replicas.get("a"), scope, () -> {}, nowNanos);
+    }
+
+    /** Ticks the edit's replica as its node would, and stops at a refusal. */
+    private List<Step> stepsIn(PendingEdit edit, long millis) {
+        List<Step> steps = new ArrayList<>();
+        ticksWithQueries = false;
+        for (long passed = 10; passed <= millis && !steps.contains(Step.NO_MAJORITY); passed += 10) {
+            run(10);
+            if (passed % 100 == 0) {
+                replicas.get("a").tick(nowNanos);
+            }
+            steps.add(edit.next(nowNanos));
+        }
+        ticksWithQueries = true;
+        return steps;
     }
 
     private PendingHold stopHeldByABareMajority() {
@@ -304,7 +375,8 @@ class QuorumTest {
                 new ReplicaEndpoint(
                         0,
                         name,
-                        () -> new ReplicaView(1, leader, membersByReplica.getOrDefault(name, MEMBERS)),
+                        () -> new ReplicaView(
+                                1, leader, membersByReplica.getOrDefault(name, MEMBERS), gated.contains(name)),
                         (to, message) -> send(name, to, message),
                         (_, _) -> {},
                         random,
@@ -329,7 +401,9 @@ class QuorumTest {
             if (query != null) {
                 queries++;
                 replicas.keySet().forEach(name -> send(BROKER, name, query));
-                replicas.values().forEach(replica -> replica.tick(nowNanos));
+                if (ticksWithQueries) {
+                    replicas.values().forEach(replica -> replica.tick(nowNanos));
+                }
             }
         }
     }

@@ -73,7 +73,7 @@ final class Rig implements Wallet.Listener {
         replica = new ReplicaEndpoint(
                 0,
                 "ledger",
-                () -> new ReplicaView(term, "ledger", List.of("ledger")),
+                () -> new ReplicaView(term, "ledger", List.of("ledger"), false),
                 this::toBroker,
                 this::answer,
                 random,

@@ -116,7 +116,7 @@ final class Replica {
 
     private ReplicaView view() {
         LedgerNode reached = leaderInReach();
-        return new ReplicaView(term, reached == null ? null : reached.name(), log.members());
+        return new ReplicaView(term, reached == null ? null : reached.name(), log.members(), false);
     }
 
     private void toOwnLeader(String peer, Message message) {

@@ -36,7 +36,7 @@ public final class Gate {
     }
 
     private final Disk disk;
-    private @Nullable Floor floor;
+    private volatile @Nullable Floor floor;
     private long fenceTerm;
     private boolean witness;
     private boolean open;
@@ -98,6 +98,11 @@ public final class Gate {
     /** A candidate votes for itself, so this also says whether the replica may stand. */
     public synchronized boolean mayVote(long electionTerm, Position candidate) {
         return floor != null && electionTerm > fenceTerm && (open || candidate.reaches(floor.last()));
+    }
+
+    /** Unlike {@link #stage}, it never waits for the disk. */
+    public boolean isPolling() {
+        return floor == null;
     }
 
     public synchronized Stage stage() {

@@ -84,6 +84,10 @@ public final class ShardGuard {
         return stage == Gate.Stage.OPEN && !stateIsWhole.getAsBoolean() ? Gate.Stage.CATCHING_UP : stage;
     }
 
+    public boolean isPolling() {
+        return gate.isPolling();
+    }
+
     /** Takes an operator's word that this disk was not rolled back. An empty or cut log can't be vouched for. */
     public void vouch() throws IOException {
         if (!gate.isWitness()) {

@@ -347,9 +347,16 @@ public sealed interface Message {
      * The answer to a hold.
      *
      * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the hold.
+     * @param gated the replica takes no entries yet, so it can't help to commit the edit
      */
     record HoldNoted(
-            int shard, long id, long sentNanos, boolean settled, List<List<String>> memberLists, long sinceNanos)
+            int shard,
+            long id,
+            long sentNanos,
+            boolean settled,
+            List<List<String>> memberLists,
+            long sinceNanos,
+            boolean gated)
             implements Message {}
 
     /** Follower to leader: a broker's message. */

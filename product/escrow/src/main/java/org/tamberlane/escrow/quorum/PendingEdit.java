@@ -42,6 +42,7 @@ public final class PendingEdit {
     private final ReplicaEndpoint endpoint;
     private final EditScope scope;
     private final Runnable onProgress;
+    private final RollCall rollCall;
     private @Nullable PendingHold hold;
     private Phase phase = Phase.PLANNING;
     private long phaseNanos;
@@ -59,6 +60,7 @@ public final class PendingEdit {
         this.endpoint = endpoint;
         this.scope = scope;
         this.onProgress = onProgress;
+        rollCall = new RollCall(endpoint);
         hold = scope.isHeldOnArrival() ? newHold(nowNanos) : null;
     }
 
@@ -92,6 +94,7 @@ public final class PendingEdit {
 
     /** No more commands follow. A hold is left to run out if a command may yet commit, and otherwise settled. */
     public void close(long nowNanos) {
+        rollCall.end(nowNanos);
         if (phase == Phase.COMMITTING && hold != null) {
             endpoint.abandon(hold, nowNanos);
         } else if (phase == Phase.PLANNING) {
@@ -111,14 +114,19 @@ public final class PendingEdit {
         return switch (phase) {
             case PLANNING -> committedAt != null ? Step.PROCEED : whenHeld(nowNanos);
             case COMMITTING -> {
-                Step held = whenHeld(nowNanos);
+                Step held = hold == null && rollCall.fails(nowNanos) ? Step.NO_MAJORITY : whenHeld(nowNanos);
                 yield held == Step.PROCEED ? commit(nowNanos) : held;
             }
             case SETTLING -> {
                 if (hold == null || hold.isAcknowledgeable()) {
+                    rollCall.end(nowNanos);
                     yield Step.PROCEED;
                 }
-                yield nowNanos - phaseNanos < SETTLE_NANOS ? Step.WAIT : Step.NO_MAJORITY;
+                if (nowNanos - phaseNanos < SETTLE_NANOS && !rollCall.fails(nowNanos)) {
+                    yield Step.WAIT;
+                }
+                rollCall.end(nowNanos);
+                yield Step.NO_MAJORITY;
             }
         };
     }

@@ -35,6 +35,7 @@ public final class PendingHold {
     private final Map<String, Long> keptNanosByReplica = new HashMap<>();
 
     private final Map<String, Integer> heardTickByReplica = new HashMap<>();
+    private final Set<String> gated = new HashSet<>();
     private final Set<String> knowItIsSettled = new HashSet<>();
     private final Set<List<String>> memberLists = new LinkedHashSet<>();
     private int ticks;
@@ -63,11 +64,10 @@ public final class PendingHold {
         return acknowledgeable;
     }
 
-    /** Whether the edit must be refused: no majority noted its hold in time, or none is known to keep it still. */
+    /** Whether the edit must be refused: no majority noted its hold in time, or none is known to keep it still and to take entries. */
     public boolean lacksMajority(long nowNanos) {
         return noted
-                ? !isNotedShortlyBefore(keptNanosByReplica, nowNanos)
-                        || !Majorities.agree(memberLists, this::isAnswering)
+                ? !isNotedShortlyBefore(keptNanosByReplica, nowNanos) || !Majorities.agree(memberLists, this::mayCommit)
                 : nowNanos - startNanos > NOTE_NANOS;
     }
 
@@ -116,6 +116,11 @@ public final class PendingHold {
             keptNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
         }
         heardTickByReplica.put(replica, ticks);
+        if (note.gated()) {
+            gated.add(replica);
+        } else {
+            gated.remove(replica);
+        }
         memberLists.addAll(note.memberLists());
         if (note.settled()) {
             knowItIsSettled.add(replica);
@@ -139,6 +144,11 @@ public final class PendingHold {
             acknowledgeable = true;
             onProgress.run();
         }
+    }
+
+    /** A gated replica counts until those further away have had time to answer. */
+    private boolean mayCommit(String replica) {
+        return isAnswering(replica) && (ticks < SILENT_TICKS || !gated.contains(replica));
     }
 
     private boolean isAnswering(String replica) {

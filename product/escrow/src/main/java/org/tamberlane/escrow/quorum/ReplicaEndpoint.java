@@ -149,13 +149,15 @@ public final class ReplicaEndpoint {
 
     private HoldNoted note(Hold hold, long nowNanos) {
         long sinceNanos = board.note(hold, nowNanos);
+        ReplicaView now = view.get();
         return new HoldNoted(
                 shard,
                 hold.id(),
                 hold.sentNanos(),
                 hold.settledAt() != null,
-                board.memberLists(view.get(), nowNanos),
-                sinceNanos);
+                board.memberLists(now, nowNanos),
+                sinceNanos,
+                now.gated());
     }
 
     private void passToLeader(String broker, Message message) {

@@ -76,11 +76,13 @@ public final class QuorumParts {
 
     static WireWriter write(WireWriter out, HoldNoted note) {
         return writeMemberLists(out.number(note.id()).number(note.sentNanos()).flag(note.settled()), note.memberLists())
-                .number(note.sinceNanos());
+                .number(note.sinceNanos())
+                .flag(note.gated());
     }
 
     static HoldNoted readNote(WireReader in, int shard) {
-        return new HoldNoted(shard, in.number(), in.number(), in.flag(), readMemberLists(in), in.number());
+        return new HoldNoted(
+                shard, in.number(), in.number(), in.flag(), readMemberLists(in), in.number(), in.more() && in.flag());
     }
 
     private static WireWriter writeMemberLists(WireWriter out, List<List<String>> lists) {

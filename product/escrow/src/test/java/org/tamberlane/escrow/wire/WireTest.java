@@ -79,7 +79,7 @@ class WireTest {
                         7),
                 new Message.Hold(1, -2, -3, Message.Hold.EVERY_CAMPAIGN, false, null, false),
                 new Message.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true),
-                new Message.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4),
+                new Message.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true),
                 new Message.Forward(1, "broker", new Message.FetchDefinitions(1, 2, false)),
                 new Message.Return(1, "broker", new Message.Ended(1, 2)));
     }

@@ -155,12 +155,12 @@ public final class ShardEndpoint {
         long term = log.term();
         List<String> members = log.members();
         if (log.electedTerm().isPresent()) {
-            return new ReplicaView(term, self, members);
+            return new ReplicaView(term, self, members, false);
         }
         String leader = log.leader();
         boolean reached = leader != null
                 && peers.isConnected(leader)
                 && log.leaderSilence().compareTo(LEADER_SILENCE) < 0;
-        return new ReplicaView(term, reached ? leader : null, members);
+        return new ReplicaView(term, reached ? leader : null, members, log.isPolling());
     }
 }
