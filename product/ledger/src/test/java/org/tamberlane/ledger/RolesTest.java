@@ -17,6 +17,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.node.config.Role;
@@ -69,8 +70,11 @@ class RolesTest {
     /** Returns the answer's bytes as text, or "closed". */
     private static String submit(TestFleet fleet, Role role, int shard, Command command) throws Exception {
         WireWriter call = new WireWriter().number(0).number(1).number(1).choice(PeerCall.Kind.SUBMIT);
-        byte[] frame =
-                call.number(shard).bytes(CommandCodec.encode(List.of(command))).toBytes();
+        var origin = new OriginFile(new DataDir(fleet.config().ledger("a").dataDir()).log());
+        byte[] frame = call.number(shard)
+                .bytes(CommandCodec.encode(List.of(command)))
+                .bytes(origin.read().encode())
+                .toBytes();
         var outcome = new CompletableFuture<String>();
         try (Links links = new Links(new NodeCertificate(fleet.config().tls(), role, List.of()))) {
             links.dial(fleet.config().ledger("a").linkAddress(), new LinkListener() {
