@@ -98,17 +98,17 @@ class HandshakeCrowdTest extends ListenerRig {
     @Test
     void handshakesThatSendMoreAfterOurReplyAreFew() throws Exception {
         byte[] hello = hello();
-        long startNanos = System.nanoTime();
         for (int i = 0; i < 700; i++) {
             Socket socket = connectTcp();
             socket.getOutputStream().write(hello);
             assertThat(socket.getInputStream().read()).isPositive();
             clients.add(new RawClient(socket).send("\27\3\3\77\0" + "\1".repeat(1_000)));
         }
+        long sentNanos = System.nanoTime();
         await(() -> listener.connections() <= 512);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        assertThat(Duration.ofNanos(System.nanoTime() - sentNanos))
                 .as("sooner than handshakes time out")
-                .isLessThan(Duration.ofSeconds(10));
+                .isLessThan(Duration.ofSeconds(5));
     }
 
     @Test

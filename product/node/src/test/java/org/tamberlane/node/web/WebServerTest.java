@@ -126,7 +126,7 @@ class WebServerTest {
     @ParameterizedTest
     @ValueSource(ints = {22_000, 30_000})
     void everyEditOfABurstWithLargeHeadsIsAnswered(int cookieBytes) throws Exception {
-        int burst = 100;
+        int burst = 512 / 16 + 8;
         List<Socket> editors = new ArrayList<>();
         try (var roomy = new WebServer(null, new ConnectionLimit(() -> 512))) {
             roomy.mount("/keyed", request -> {
@@ -134,6 +134,7 @@ class WebServerTest {
                 request.answerText(200, new String(request.body().readAllBytes(), UTF_8));
             });
             port = roomy.listen(new Address("127.0.0.1", 0));
+            assertThat(ask("GET /keyed HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
             String head = "POST /keyed HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 4\r\n"
                     + "Cookie: " + "a".repeat(cookieBytes) + "\r\n\r\n";
             for (int i = 0; i < burst; i++) {
