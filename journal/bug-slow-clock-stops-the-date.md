@@ -14,3 +14,6 @@ The median of the living alone was rejected: two fast clocks of the three living
 **Cost.** Format 6, and one number for each replica in a snapshot.
 
 **Left.** While the median needs a dead node's reading, the date trails by a second or so, plus whatever ledger time has lost since, which is mostly time without a leader.
+
+**What the fix broke.** A second tester, also a model, found that a dead node's fast reading ran on with its error for good, so that one later fast clock made a majority with it (`money_dead_fast_clock_keeps_voting`).
+Before, true time overtook it. A reading that is over 2 s ahead now stands until then, and runs on from there. `aLostReplicasFastClockDoesNotStayAhead` failed first.

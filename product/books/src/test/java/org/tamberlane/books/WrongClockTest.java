@@ -105,6 +105,16 @@ class WrongClockTest {
         assertThat(story.spend().day()).isEqualTo("2027-01-05");
     }
 
+    @Test
+    void aLostReplicasFastClockDoesNotStayAhead() {
+        story.wall("2027-01-04T23:59:00Z");
+        story.wall("d", "2027-01-04T23:59:20Z");
+        story.wall("e", "2027-01-04T23:59:20Z");
+        reportWithoutTwo(0, 30, 0);
+        reportWithoutTwo(30, 59, 3_600);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+    }
+
     /** Three replicas report each second after 23:59, one of them with an error. */
     private void reportWithoutTwo(int afterSecond, int lastSecond, int errorSeconds) {
         for (int second = afterSecond + 1; second <= lastSecond; second++) {

@@ -32,7 +32,7 @@ final class WallClock {
 
     private final NavigableMap<String, Long> millisByReplica = new TreeMap<>();
 
-    /** The ledger time since each replica's last report, where there has been any. */
+    /** The ledger time since each replica's last report, where there has been any, less how far ahead that was. */
     private final NavigableMap<String, Long> ageByReplica = new TreeMap<>();
 
     /** Those whose latest report was well behind when it came. */
@@ -67,8 +67,12 @@ final class WallClock {
         disputedMillis += isDisputed ? byMillis : 0;
     }
 
+    /** A report that is well ahead first waits for the others to reach it, or a dead node would stay wrong for good. */
     void ageReports(long byMillis) {
-        millisByReplica.keySet().forEach(replica -> ageByReplica.merge(replica, byMillis, Long::sum));
+        millisByReplica.forEach((replica, reportedMillis) -> {
+            long aheadMillis = reportedMillis - millis > SILENT_MILLIS ? reportedMillis - millis : 0;
+            ageByReplica.put(replica, ageByReplica.getOrDefault(replica, -aheadMillis) + byMillis);
+        });
     }
 
     /** The first step after a report may have begun before it, and so does not count. */
