@@ -124,10 +124,6 @@ final class Rig implements Wallet.Listener {
                 listings.lastSequence() + 1, 0, generation, 0, open, REVISION, bidNanoUsd, false, 0, Standing.ONE));
     }
 
-    void listScarce() {
-        listings.add(listings.get(0).marked(listings.lastSequence() + 1, true));
-    }
-
     void listMore(int campaigns) {
         for (int campaign = 1; campaign <= campaigns; campaign++) {
             listings.add(new Listing(

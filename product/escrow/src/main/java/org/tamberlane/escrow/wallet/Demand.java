@@ -61,6 +61,11 @@ final class Demand {
     private static final int IDLE_GAPS = 3;
     private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
 
+    /** An impression may be worth many bids. Room is kept for one of up to this many, for a while. */
+    private static final int LARGEST_BIDS = 1_000;
+
+    private static final long LARGE_MEMORY_NANOS = 600_000 * Terms.NANOS_PER_MILLI;
+
     // Columns
     private static final int RECENT = 0;
     private static final int PAGE_BIDS = RECENT + RecentUse.WIDTH;
@@ -75,7 +80,8 @@ final class Demand {
     private static final int QUIET_SINCE = UNPAID_UNTIL + 1;
     private static final int USUAL_GAP = QUIET_SINCE + 1;
     private static final int LARGE_BID = USUAL_GAP + 1;
-    private static final int WIDTH = LARGE_BID + LargeBid.WIDTH;
+    private static final int LARGE_MISSED = LARGE_BID + 1;
+    private static final int WIDTH = LARGE_MISSED + 1;
 
     private final Slice slice;
     private final long[] page;
@@ -110,9 +116,8 @@ final class Demand {
     /** Sets what the slice wants, and gives back any surplus. */
     void resize(long newlyUsedNanoUsd) {
         long bid = slice.get(BID);
-        var large = new LargeBid(slice, page, start + LARGE_BID, nowNanos);
-        observe(newlyUsedNanoUsd, large.observe(newlyUsedNanoUsd));
-        long inUse = Math.max(bid, large.nanoUsd()) + flowNanoUsd();
+        observe(newlyUsedNanoUsd);
+        long inUse = Math.max(bid, get(LARGE_BID)) + flowNanoUsd();
         long standing = Math.max(slice.standingBids(), get(PAGE_BIDS)) * bid;
         long target = inUse + standing - bid;
         long most = target + inUse;
@@ -132,7 +137,7 @@ final class Demand {
         }
         if (slice.unmetNanoUsd() > 0) {
             // One match says little of where the next will be, so it is no reason to call money back from elsewhere.
-            boolean expectsMore = get(REPEATED) != 0 || large.nanoUsd() > 0 || slice.is(SCARCE);
+            boolean expectsMore = get(REPEATED) != 0 || get(LARGE_BID) > 0 || slice.is(SCARCE);
             boolean isLow = slice.availableNanoUsd() < Math.max(inUse, get(PAGE_BIDS) * bid);
             slice.mark(URGENT, get(MATCHED) != 0 && expectsMore && isLow);
         }
@@ -144,13 +149,9 @@ final class Demand {
                 || slice.unspentNanoUsd() + slice.unmetNanoUsd() > slice.standingNanoUsd() + slice.get(BID);
     }
 
-    private void observe(long newlyUsedNanoUsd, long ignoredMisses) {
+    private void observe(long newlyUsedNanoUsd) {
         long bid = Math.max(1, slice.get(BID));
-        long misses = Math.max(0, slice.collectMisses() - ignoredMisses);
-        if (ignoredMisses > 0) {
-            // It must still see matches when its rest ends.
-            slice.countMisses(missesToCount());
-        }
+        long misses = slice.collectMisses();
         long missed = misses == 0 ? 0 : Math.min(misses, RecentUse.MOST_NANO_USD / bid) * bid;
         long seen = Math.min(newlyUsedNanoUsd, RecentUse.MOST_NANO_USD) + missed;
         if (nowNanos - get(QUIET_SINCE) > SESSION_NANOS) {
@@ -170,6 +171,13 @@ final class Demand {
             set(UNPAID_UNTIL, nowNanos + UNPAID_COUNT_NANOS);
         } else if (misses > 0 && nowNanos > get(UNPAID_UNTIL)) {
             slice.countMisses(0);
+        }
+        long largeMiss = slice.collectLargeMiss();
+        if (largeMiss > 0 && largeMiss <= LARGEST_BIDS * bid) {
+            set(LARGE_BID, Math.max(get(LARGE_BID), largeMiss));
+            set(LARGE_MISSED, nowNanos);
+        } else if (nowNanos - get(LARGE_MISSED) > LARGE_MEMORY_NANOS) {
+            set(LARGE_BID, 0);
         }
     }
 

@@ -24,9 +24,8 @@ final class Slice extends HeldAccount {
     static final int MISSES = DAYS + 1;
     static final int MISSES_TO_COUNT = MISSES + 1;
     static final int LARGE_MISS = MISSES_TO_COUNT + 1;
-    static final int LARGE_MISSES = LARGE_MISS + 1;
 
-    private static final int MISSES_COLLECTED = LARGE_MISSES + 1;
+    private static final int MISSES_COLLECTED = LARGE_MISS + 1;
 
     static final int SLICE_WIDTH = MISSES_COLLECTED + 1;
 
@@ -64,15 +63,6 @@ final class Slice extends HeldAccount {
         long misses = get(MISSES) - get(MISSES_COLLECTED);
         add(MISSES_COLLECTED, misses);
         return Math.max(0, misses);
-    }
-
-    /** How many of the misses since the last call were above one ordinary bid. */
-    long collectLargeMisses() {
-        long misses = get(LARGE_MISSES);
-        if (misses > 0) {
-            set(LARGE_MISSES, 0);
-        }
-        return misses;
     }
 
     /** The largest amount above one ordinary bid that was refused since the last call, or 0. */

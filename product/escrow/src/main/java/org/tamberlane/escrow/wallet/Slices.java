@@ -7,7 +7,6 @@ import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
 import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
 import static org.tamberlane.escrow.wallet.Slice.LARGE_MISS;
-import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
 import static org.tamberlane.escrow.wallet.Slice.MISSES;
 import static org.tamberlane.escrow.wallet.Slice.REVISION;
 
@@ -57,9 +56,8 @@ final class Slices {
                 return Permit.REFUSED;
             }
         }
-        if (nanoUsd > page[start + BID]) {
-            page[start + LARGE_MISS] = Math.max(page[start + LARGE_MISS], nanoUsd);
-            page[start + LARGE_MISSES]++;
+        if (nanoUsd > page[start + BID] && nanoUsd > page[start + LARGE_MISS]) {
+            page[start + LARGE_MISS] = nanoUsd;
         }
         page[start + MISSES]++;
         touch(row);
