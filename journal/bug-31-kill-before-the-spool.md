@@ -15,3 +15,11 @@ A memory-mapped ring written by the request threads would close the last 100 ms,
 **Tests.** `SickDiskTest.aKillLosesNoWinThatWasTakenEvenIfSyncsAreSlow` and `NoticeCommitterTest.aWinOutlastsAKillFromTheTickThatTakesIt`.
 
 **Cost.** One more thread for each shard, and an unsynced append for each batch. It was not timed. An older build passes over `*.recent` files.
+
+## What the first fix missed
+
+No pages are written while the spool is failing, and only a successful append ended that state. If the ledger took the refused wins from memory, none was tried until 2.5 s into the next outage. Another independent tester, also a model, killed a bidder in that time and lost 20 of 20 wins. It was the mistake of bug 26 in a second flag.
+
+`PendingWins` now forgets a refusal once nothing is unsaved. Merely ignoring it while nothing is unsaved would have brought it back for the length of the next sync.
+
+**Tests.** `SickDiskTest.aMendedDiskKeepsCopiesAgainThoughTheLedgerTookWhatItRefused`, and the script `spool_mended_disk_keeps_no_copies`.

@@ -8,6 +8,18 @@
 
 **Fix.** It is read by blocks. At the third failed read the bad blocks count as zeros, and the file is forwarded and set aside. If no block can be read, that happens only once the disk takes a synced write, since a disk that is wholly away may come back. A file that keeps failing no longer stops the other files' claims from being renewed. A record with a sound checksum that is no message counts as damage, and one of a later format is logged and kept.
 
-**Tests.** `SpoolTest.aSectorThatKeepsFailingCostsOnlyItsOwnRecords`.
+**Tests.** A case in `SpoolTest`.
 
 **Cost.** Such a file waits 10 s. The records that touch the sector are lost.
+
+## What the first fix missed
+
+It took an error of ten seconds for a lasting one. Another independent tester, also a model, made a file's reads fail for 15 s. The file was set aside for good, `spool_bytes` fell to 0, and none of its 100 wins came on record. The build before the fix had forwarded them all.
+
+Only a checksum shows that bytes are lost. A file with unreadable blocks now keeps its place in `Spool` after its other records are committed. `ThreadedSpool` tries it at growing intervals and hands it back through `SpoolDisk.nextMended` once a block can be read. Its name holds the span that is owed, so a restart does not forward the rest again.
+
+Keeping it in `PendingWins` was rejected: one dead sector would have counted as an overdue win for ever. So its unread wins are not claimed while it is set aside.
+
+**Tests.** The `SpoolTest` case, which is now `aSectorThatKeepsFailingHoldsBackOnlyItsOwnRecordsAndOnlyUntilItCanBeRead`, `NoticeCommitterTest.aFileThatWasSetAsideIsForwardedOnceItCanBeRead`, and the script `spool_passing_read_errors_drop_file`.
+
+**Cost.** A dead sector keeps `spool_bytes` above 0 until the operator deletes the file. An older build passes over such a file.

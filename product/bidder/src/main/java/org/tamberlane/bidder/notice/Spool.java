@@ -14,12 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +52,26 @@ final class Spool {
         SOUND,
         /** It was cut short, or has bytes that are no record. */
         DAMAGED,
+        /** The disk would not give some of its blocks, and may yet. */
+        PARTLY_READ,
         MISSING
     }
 
+    /** The bytes from the first unreadable block to the end of the last. */
+    private record Span(long from, long to) {
+        static final Span ALL = new Span(0, Long.MAX_VALUE);
+    }
+
+    /** Unreadable blocks are zeros, and the failure is that of the last. */
+    private record Blocks(
+            ByteBuffer bytes, BitSet unreadable, @Nullable IOException failure) {}
+
     private static final class Segment {
-        final Path file;
+        volatile Path file;
+        /** The records outside it are on record. */
+        volatile Span owed = Span.ALL;
+
+        volatile BitSet unreadable = new BitSet();
         final AtomicLong length;
         volatile Condition condition = Condition.SOUND;
         final AtomicInteger failedReads = new AtomicInteger();
@@ -69,10 +87,11 @@ final class Spool {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final String SUFFIX = ".spool";
     private static final String PAGE_SUFFIX = ".recent";
+    private static final Pattern SET_ASIDE = Pattern.compile("\\.(\\d{1,18})-(\\d{1,18})\\.damaged$");
     private static final int BLOCK_BYTES = 4096;
     private static final int PROBE_BYTES = 16 * BLOCK_BYTES;
 
-    /** A block is given up when its file has failed this often. */
+    /** A block is passed over when its file has failed this often. */
     static final int MOST_FAILED_READS = 3;
 
     private final int shard;
@@ -101,7 +120,7 @@ final class Spool {
                 if (!name.endsWith(PAGE_SUFFIX) && name.matches("\\d{18}\\..*")) {
                     lastInheritedFile = Long.parseLong(name.substring(0, 18));
                 }
-                if (name.endsWith(SUFFIX)) {
+                if (name.endsWith(SUFFIX) || SET_ASIDE.matcher(name).find()) {
                     inherit(file);
                 } else if (name.endsWith(PAGE_SUFFIX)) {
                     pages.add(file);
@@ -115,7 +134,13 @@ final class Spool {
     }
 
     private void inherit(Path file) throws IOException {
-        segments.put(segments.size() + 1L, new Segment(file, Files.size(file)));
+        var segment = new Segment(file, Files.size(file));
+        Matcher span = SET_ASIDE.matcher(file.getFileName().toString());
+        if (span.find()) {
+            segment.owed = new Span(Long.parseLong(span.group(1)), Long.parseLong(span.group(2)));
+            segment.failedReads.set(MOST_FAILED_READS);
+        }
+        segments.put(segments.size() + 1L, segment);
     }
 
     int inherited() {
@@ -154,12 +179,12 @@ final class Spool {
         Files.write(folder.resolve("probe"), new byte[PROBE_BYTES], CREATE, WRITE, DSYNC, DELETE_ON_CLOSE);
     }
 
-    /** The wins of all its sound records, or none if its file has gone. */
+    /** The wins of the sound records that it still owes, or none if its file has gone. */
     List<Notice> read(long number) throws IOException {
         Segment segment = segment(number);
-        ByteBuffer all;
-        try (FileChannel file = FileChannel.open(segment.file)) {
-            all = readBlocks(file, segment);
+        Blocks blocks;
+        try {
+            blocks = readBlocks(segment);
         } catch (NoSuchFileException _) {
             LOG.error(
                     "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
@@ -167,46 +192,60 @@ final class Spool {
             segment.condition = Condition.MISSING;
             return List.of();
         }
+        requireEnough(blocks, segment);
+        ByteBuffer all = blocks.bytes;
         List<Notice> wins = new ArrayList<>();
         boolean damaged = all.limit() < segment.length.get();
         for (int at = 0; at < all.limit(); ) {
             byte[] payload = payloadAt(all, at);
             if (payload != null && decode(payload) instanceof Message.Notices batch) {
-                wins.addAll(batch.notices());
-                at += HEADER_BYTES + payload.length;
+                int end = at + HEADER_BYTES + payload.length;
+                if (at < segment.owed.to && end > segment.owed.from) {
+                    wins.addAll(batch.notices());
+                }
+                at = end;
             } else {
                 damaged = true;
                 at++;
             }
         }
-        segment.condition = damaged ? Condition.DAMAGED : Condition.SOUND;
+        segment.unreadable = blocks.unreadable;
+        segment.condition =
+                blocks.failure != null ? Condition.PARTLY_READ : damaged ? Condition.DAMAGED : Condition.SOUND;
         return wins;
     }
 
-    /** A block that keeps failing reads as zeros, unless the whole disk is failing, and so may come back. */
-    private ByteBuffer readBlocks(FileChannel file, Segment segment) throws IOException {
-        ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(file.size()));
-        IOException failure = null;
-        boolean anyRead = false;
-        for (int at = 0; at < all.limit(); at += BLOCK_BYTES) {
-            ByteBuffer block = all.slice(at, Math.min(BLOCK_BYTES, all.limit() - at));
-            try {
-                while (block.hasRemaining() && reader.read(file, block, at + block.position()) >= 0) {}
-                anyRead = true;
-            } catch (IOException e) {
-                failure = e;
+    private Blocks readBlocks(Segment segment) throws IOException {
+        try (FileChannel file = FileChannel.open(segment.file)) {
+            ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(file.size()));
+            var unreadable = new BitSet();
+            IOException failure = null;
+            for (int at = 0; at < all.limit(); at += BLOCK_BYTES) {
+                ByteBuffer block = all.slice(at, Math.min(BLOCK_BYTES, all.limit() - at));
+                try {
+                    while (block.hasRemaining() && reader.read(file, block, at + block.position()) >= 0) {}
+                } catch (IOException e) {
+                    unreadable.set(at / BLOCK_BYTES);
+                    failure = e;
+                }
             }
+            return new Blocks(all, unreadable, failure);
         }
-        if (failure != null) {
-            if (segment.failedReads.incrementAndGet() < MOST_FAILED_READS) {
-                throw failure;
-            }
-            if (!anyRead) {
-                probe();
-            }
-            LOG.error("Passing over the blocks of {} that can't be read: {}", segment.file, failure.toString());
+    }
+
+    /** Blocks that keep failing are passed over, unless the whole disk is failing. */
+    private void requireEnough(Blocks blocks, Segment segment) throws IOException {
+        IOException failure = blocks.failure;
+        if (failure == null) {
+            return;
         }
-        return all;
+        if (segment.failedReads.incrementAndGet() < MOST_FAILED_READS) {
+            throw failure;
+        }
+        if (blocks.unreadable.cardinality() == Math.ceilDiv(blocks.bytes.limit(), BLOCK_BYTES)) {
+            probe();
+        }
+        LOG.error("Some blocks of {} can't be read, and will be tried again: {}", segment.file, failure.toString());
     }
 
     /** Null if it is no message. One that a later version can read is not given up. */
@@ -220,12 +259,19 @@ final class Spool {
         }
     }
 
-    /** A damaged segment is only set aside, and a missing one is left alone, as it may have come back. */
-    void remove(long number) {
+    /**
+     * A damaged segment is only set aside, and a missing one is left alone, as it may have come back. Returns false for one
+     * that was only partly read, which stays in the spool.
+     */
+    boolean remove(long number) {
         Segment segment = segment(number);
+        if (segment.condition == Condition.PARTLY_READ) {
+            keepUnread(segment);
+            return false;
+        }
         try {
             if (segment.condition == Condition.DAMAGED) {
-                Path aside = Files.move(segment.file, Path.of(segment.file + ".damaged"));
+                Path aside = setAside(segment.file, "");
                 LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
             } else if (segment.condition == Condition.SOUND) {
                 Files.deleteIfExists(segment.file);
@@ -234,6 +280,33 @@ final class Spool {
             LOG.error("Cannot remove {}, whose wins have been forwarded: {}", segment.file, e.toString());
         }
         segments.remove(number);
+        return true;
+    }
+
+    /** The file's name tells the next process which bytes are still owed. */
+    private static void keepUnread(Segment segment) {
+        BitSet blocks = segment.unreadable;
+        segment.owed = new Span((long) blocks.nextSetBit(0) * BLOCK_BYTES, (long) blocks.length() * BLOCK_BYTES);
+        try {
+            segment.file = setAside(segment.file, "." + segment.owed.from + "-" + segment.owed.to);
+        } catch (IOException e) {
+            LOG.error("Cannot rename {}, so the next start forwards more of it again: {}", segment.file, e.toString());
+        }
+    }
+
+    private static Path setAside(Path file, String span) throws IOException {
+        return Files.move(file, Path.of(SET_ASIDE.matcher(file.toString()).replaceFirst("") + span + ".damaged"));
+    }
+
+    /** Whether a segment that was only partly read is worth another read, which also notices that its file has gone. */
+    boolean isMended(long number) {
+        Segment segment = segment(number);
+        try {
+            BitSet unreadable = readBlocks(segment).unreadable;
+            return segment.unreadable.stream().anyMatch(block -> !unreadable.get(block));
+        } catch (IOException e) {
+            return e instanceof NoSuchFileException;
+        }
     }
 
     long bytes() {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.SpoolDisk;
 
-/** A {@link Spool} with a thread each to write, read, delete and jot, as a stalled disk can often still be read. */
+/** A {@link Spool} with a thread each to write, read, reread, delete and jot, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
 
@@ -30,6 +32,11 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     /** Longer than the gap between the tries of a refused append, which say more than a probe. */
     private static final long PROBE_MILLIS = 1_000;
 
+    /** A file with unreadable blocks is tried ever less often, as a bad sector can hold up the whole disk. */
+    private static final long FIRST_REREAD_MILLIS = 2_000;
+
+    private static final long LONGEST_REREAD_MILLIS = 300_000;
+
     /** Past this many, the disk is stalled, and further ones are left out. */
     private static final int MOST_UNJOTTED_WINS = 200_000;
 
@@ -37,6 +44,8 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private final Executor control;
     private final ScheduledExecutorService writer = thread("spool-write");
     private final ExecutorService reader = thread("spool-read");
+    private final ScheduledExecutorService rereader = thread("spool-reread");
+    private final Queue<Long> mended = new ConcurrentLinkedQueue<>();
     private final ExecutorService deleter = thread("spool-delete");
     private final ExecutorService jotter = thread("spool-jot");
     private final AtomicInteger unjottedWins = new AtomicInteger();
@@ -47,7 +56,11 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private boolean jotsFail;
 
     public ThreadedSpool(int shard, Path dataDir, Executor control) throws IOException {
-        spool = new Spool(shard, dataDir);
+        this(new Spool(shard, dataDir), control);
+    }
+
+    ThreadedSpool(Spool spool, Executor control) {
+        this.spool = spool;
         this.control = control;
     }
 
@@ -119,7 +132,28 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     @Override
     public void remove(long segment) {
-        deleter.execute(() -> spool.remove(segment));
+        deleter.execute(() -> {
+            if (!spool.remove(segment)) {
+                rereadAfter(FIRST_REREAD_MILLIS, segment);
+            }
+        });
+    }
+
+    private void rereadAfter(long millis, long segment) {
+        Runnable reread = () -> {
+            if (spool.isMended(segment)) {
+                mended.add(segment);
+            } else {
+                rereadAfter(Math.min(2 * millis, LONGEST_REREAD_MILLIS), segment);
+            }
+        };
+        var _ = rereader.schedule(reread, millis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public long nextMended() {
+        Long segment = mended.poll();
+        return segment == null ? 0 : segment;
     }
 
     @Override
@@ -159,6 +193,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
         jotter.shutdown();
         writer.shutdownNow();
         reader.shutdownNow();
+        rereader.shutdownNow();
         deleter.shutdown();
         try {
             var _ = jotter.awaitTermination(100, TimeUnit.MILLISECONDS);

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,36 @@ class NoticeCommitterTest {
     @AfterEach
     void close() throws IOException {
         spool.close();
+    }
+
+    @Test
+    void aFileThatWasSetAsideIsForwardedOnceItCanBeRead() throws Exception {
+        spool.close();
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1))));
+        var failing = new AtomicBoolean(true);
+        Spool.Reader reader = (file, block, at) -> {
+            if (failing.get()) {
+                throw new IOException("Input/output error");
+            }
+            return file.read(block, at);
+        };
+        spool = new ThreadedSpool(new Spool(0, dataDir, reader), controlTasks::add);
+        committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
+        while (committer.awaitsReceipts()) {
+            committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos += 5 * SECOND);
+            controlTasks.take().run();
+        }
+        assertThat(sent).isEmpty();
+
+        failing.set(false);
+        while (!committer.awaitsReceipts()) {
+            Thread.sleep(10);
+            committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos);
+        }
+        controlTasks.take().run();
+        committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos);
+
+        assertThat(sent.getLast().notices()).extracting(Notice::bid).containsExactly(win(1).bid());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.tamberlane.bidder.notice.Samples.win;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -102,7 +103,7 @@ class SpoolTest {
     }
 
     @Test
-    void aSectorThatKeepsFailingCostsOnlyItsOwnRecords() throws IOException {
+    void aSectorThatKeepsFailingHoldsBackOnlyItsOwnRecordsAndOnlyUntilItCanBeRead() throws IOException {
         List<Notice> wins = IntStream.range(0, 400).mapToObj(Samples::win).toList();
         new Spool(0, dataDir).append(1, wins.stream().map(List::of).toList());
         var spool = new Spool(0, dataDir, (file, block, at) -> {
@@ -115,9 +116,17 @@ class SpoolTest {
         for (int attempt = 1; attempt < Spool.MOST_FAILED_READS; attempt++) {
             assertThatThrownBy(() -> spool.read(1)).isInstanceOf(IOException.class);
         }
-        assertThat(spool.read(1)).hasSizeBetween(300, 399).isSubsetOf(wins).contains(wins.getFirst(), wins.getLast());
-        spool.remove(1);
-        assertThat(Path.of(file() + ".damaged")).exists();
+        List<Notice> forwarded = new ArrayList<>(spool.read(1));
+        assertThat(forwarded).hasSizeBetween(300, 399).isSubsetOf(wins).contains(wins.getFirst(), wins.getLast());
+        assertThat(spool.remove(1)).isFalse();
+        assertThat(spool.isMended(1)).isFalse();
+        assertThat(spool.bytes()).isEqualTo(Files.size(Path.of(file() + ".4096-8192.damaged")));
+
+        var restarted = new Spool(0, dataDir);
+        forwarded.addAll(restarted.read(1));
+        assertThat(forwarded).containsExactlyInAnyOrderElementsOf(wins);
+        assertThat(restarted.remove(1)).isTrue();
+        assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
     }
 
     private Path file() {

@@ -51,7 +51,7 @@ final class PendingWins {
     }
 
     private enum Known {
-        /** An earlier process left it, and it has not been read. */
+        /** An earlier process left it, or it has been mended, and it has not been read. */
         NOT_AT_ALL,
         BY_SUMS,
         IN_FULL
@@ -148,6 +148,12 @@ final class PendingWins {
 
     /** {@code onAppended} runs whenever a write has ended, before its senders are answered. */
     void tick(Runnable onAppended, long nowNanos) {
+        for (long mended = disk.nextMended(); mended != 0; mended = disk.nextMended()) {
+            segments.add(new Segment(mended, Known.NOT_AT_ALL, nowNanos));
+            unreadSegments++;
+        }
+        // Only an append could show that the disk is mended, and none is tried once the ledger has taken all.
+        refused &= !unsaved.isEmpty();
         if (!appending && !unsaved.isEmpty() && (!refused || nowNanos - appendedNanos >= RETRY_NANOS)) {
             append(onAppended, nowNanos);
         }

@@ -21,7 +21,13 @@ public interface SpoolDisk {
 
     CompletableFuture<List<Notice>> read(long segment);
 
+    /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
+
+    /** A removed segment of which more can now be read, or 0 if there is none. */
+    default long nextMended() {
+        return 0;
+    }
 
     /**
      * Writes wins to a page without a sync, so that they outlast the process. The next one inherits each page that is left

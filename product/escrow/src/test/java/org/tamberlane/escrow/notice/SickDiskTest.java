@@ -114,6 +114,22 @@ class SickDiskTest {
     }
 
     @Test
+    void aMendedDiskKeepsCopiesAgainThoughTheLedgerTookWhatItRefused() {
+        disk.full = true;
+        run(4, 1, each -> each);
+        ledgerAnswers = true;
+        run(20, 0, each -> each);
+        disk.full = false;
+        ledgerAnswers = false;
+        stalled = true; // The first sync is slow, and shows nothing yet.
+        run(4, 10, each -> 1_000 + each);
+
+        stalled = false;
+        unanswered = 0;
+        assertAllAreRecordedAfterARestart();
+    }
+
+    @Test
     void theCopiesOfRecentWinsGoOnceTheyAreSpooledOrCommitted() {
         run(1, 10, each -> each);
         assertThat(disk.pages).isNotEmpty();
