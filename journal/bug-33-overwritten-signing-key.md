@@ -13,3 +13,15 @@ A fingerprint in the token, with 503 on a mismatch, was rejected: the wrong bidd
 **Tests.** `KeyCheckTest`, `KeyWitnessTest` and `RouterTest`.
 
 **Cost.** A new frame between bidder and broker, sent from format 6, and one round trip at a first start.
+
+## What the first fix missed
+
+A running bidder does not link to a broker that was added after its start. Another independent tester, also a model, added a region. Its bidder asked only the new broker, took the empty answer for agreement, and served with the wrong value.
+
+`KeyCheck` now asks every broker, and waits up to 5 s for those that are silent. If a late one's first answer is against it, the bidder still stops, and takes the value off its disk and its brokers. Waiting without end was rejected, as one dead broker would keep every new bidder out. Passing at the first answer that agrees was rejected too, as two new bidders would vouch for each other.
+
+Two relatives went with it. `KeyWitness` remembered for an hour a value that a bidder had only asked about, so the new broker would have refused the right one. And a bidder that had not passed could bid, if it was sent requests while unready.
+
+**Tests.** `KeyCheckTest`, `KeyWitnessTest.aValueThatWasOnlyAskedAboutGoesWithItsBidder`, `RouterTest`, and the script `keys_new_region_passes_wrong_key`.
+
+**Cost.** A first start takes up to 5 s longer while a broker is out of reach. A wrong bidder that is cut off from all the old brokers serves until it reaches one, and only logs an error if it has restarted by then.

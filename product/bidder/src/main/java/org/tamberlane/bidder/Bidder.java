@@ -52,7 +52,11 @@ final class Bidder implements Service {
         String region = node.self().region();
         var wrongKey = new CompletableFuture<UserError>();
         keys = new KeyCheck(
-                new KeyRecord(node.self().dataDir()), node.fleet().signing().keys(), wrongKey::complete);
+                new KeyRecord(node.self().dataDir()),
+                node.fleet().signing().keys(),
+                node.fleet().brokers().size(),
+                System::nanoTime,
+                wrongKey::complete);
         settings = new CurrentSettings(Settings.of(node.fleet(), region));
         node.onReload(fleet -> {
             Settings next = Settings.of(fleet, region);

@@ -2,7 +2,6 @@ package org.tamberlane.broker;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -17,7 +16,7 @@ final class KeyWitness implements LinkListener {
 
     private final LinkListener rest;
     private final LongSupplier clockNanos;
-    private final Map<Link, List<KeyFrame.Key>> keysByLink = new HashMap<>();
+    private final Map<Link, KeyFrame> toldByLink = new HashMap<>();
     private final Map<KeyFrame.Key, Long> leftNanosByKey = new HashMap<>();
 
     KeyWitness(LinkListener rest, LongSupplier clockNanos) {
@@ -37,28 +36,31 @@ final class KeyWitness implements LinkListener {
             return;
         }
         KeyFrame told = KeyFrame.decode(frame);
-        List<KeyFrame.Key> before = keysByLink.remove(link);
-        if (before != null) {
+        KeyFrame before = toldByLink.remove(link);
+        if (before != null && before.vouches()) {
             // A key that has been retired frees its id.
-            before.stream().filter(key -> !told.keys().contains(key)).forEach(leftNanosByKey::remove);
+            before.keys().stream().filter(key -> !told.keys().contains(key)).forEach(leftNanosByKey::remove);
         }
         leftNanosByKey.values().removeIf(nanos -> clockNanos.getAsLong() - nanos >= MEMORY.toNanos());
         var others = new KeyFrame(
-                Stream.concat(keysByLink.values().stream().flatMap(List::stream), leftNanosByKey.keySet().stream())
+                Stream.concat(
+                                toldByLink.values().stream().flatMap(each -> each.keys().stream()),
+                                leftNanosByKey.keySet().stream())
                         .distinct()
                         .toList(),
                 true);
         if (told.vouches() || told.keys().stream().noneMatch(others::contradicts)) {
-            keysByLink.put(link, told.keys());
+            toldByLink.put(link, told);
         }
         var _ = link.send(others.encode());
     }
 
     @Override
     public void closed(Link link) {
-        List<KeyFrame.Key> keys = keysByLink.remove(link);
-        if (keys != null) {
-            keys.forEach(key -> leftNanosByKey.put(key, clockNanos.getAsLong()));
+        KeyFrame told = toldByLink.remove(link);
+        // One that only asked may have been refused by another broker.
+        if (told != null && told.vouches()) {
+            told.keys().forEach(key -> leftNanosByKey.put(key, clockNanos.getAsLong()));
         }
         rest.closed(link);
     }

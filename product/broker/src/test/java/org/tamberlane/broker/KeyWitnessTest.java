@@ -30,6 +30,15 @@ class KeyWitnessTest {
     }
 
     @Test
+    void aValueThatWasOnlyAskedAboutGoesWithItsBidder() {
+        var refusedElsewhere = new Line();
+        witness.received(refusedElsewhere, new KeyFrame(List.of(NEW), false).encode());
+        witness.closed(refusedElsewhere);
+
+        assertThat(isContradicted(new Line(), OLD)).isFalse();
+    }
+
+    @Test
     void aRetiredKeyFreesItsId() {
         var first = new Line();
         assertThat(isContradicted(first, OLD)).isFalse();
@@ -38,9 +47,14 @@ class KeyWitnessTest {
         assertThat(isContradicted(new Line(), NEW)).isFalse();
     }
 
+    /** It asks, and settles on the value unless it is contradicted. */
     private boolean isContradicted(Line bidder, KeyFrame.Key key) {
         witness.received(bidder, new KeyFrame(List.of(key), false).encode());
-        return bidder.sent.getLast().contradicts(key);
+        boolean contradicted = bidder.sent.getLast().contradicts(key);
+        if (!contradicted) {
+            witness.received(bidder, new KeyFrame(List.of(key), true).encode());
+        }
+        return contradicted;
     }
 
     private static final class Line implements Link {

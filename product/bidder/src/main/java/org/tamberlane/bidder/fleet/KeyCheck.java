@@ -1,10 +1,12 @@
 package org.tamberlane.bidder.fleet;
 
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.bidder.settings.KeyRecord;
@@ -16,23 +18,39 @@ import org.tamberlane.node.link.Link;
 
 /**
  * Keeps a bidder out of the fleet if it starts with another value of a signing key than the fleet has. Its own record
- * settles the keys that it has run with. For the rest it asks the first broker that gives it a permit.
+ * settles the keys that it has run with. For the rest it asks every broker, as a new one knows none of the running bidders.
  */
 public final class KeyCheck implements Uplink.Onlooker {
     private static final Logger LOG = LoggerFactory.getLogger(KeyCheck.class);
 
+    /** A broker that is silent for longer holds up no start, but can still stop this bidder with its first answer. */
+    static final Duration PATIENCE = Duration.ofSeconds(5);
+
     private final KeyRecord record;
+    private final int brokers;
+    private final LongSupplier clockNanos;
+    private final Set<String> answered = new HashSet<>();
     private final Consumer<UserError> onRefused;
     private final Set<Link> links = new HashSet<>();
     private final Set<Link> told = new HashSet<>();
     private List<SigningKey> keys = List.of();
-    private List<SigningKey> unrecorded = List.of();
+    /** Those that it started with and had not run with before. */
+    private List<SigningKey> unproven = List.of();
+
+    private long askedNanos;
     private boolean brokersListen;
     private boolean refused;
     private volatile boolean passed;
 
     /** @throws UserError if a key has changed since this bidder last ran */
-    public KeyCheck(KeyRecord record, List<SigningKey> keys, Consumer<UserError> onRefused) {
+    public KeyCheck(
+            KeyRecord record,
+            List<SigningKey> keys,
+            int brokers,
+            LongSupplier clockNanos,
+            Consumer<UserError> onRefused) {
+        this.brokers = brokers;
+        this.clockNanos = clockNanos;
         this.record = record;
         this.onRefused = onRefused;
         update(keys);
@@ -44,7 +62,11 @@ public final class KeyCheck implements Uplink.Onlooker {
 
     /** @throws UserError if a key has changed */
     public synchronized void update(List<SigningKey> next) {
-        unrecorded = record.unrecorded(next);
+        List<SigningKey> unrecorded = record.unrecorded(next);
+        if (!passed) {
+            unproven = unrecorded;
+            answered.clear();
+        }
         if (passed || (unrecorded.isEmpty() && !refused)) {
             record.update(next);
             passed = true;
@@ -56,9 +78,7 @@ public final class KeyCheck implements Uplink.Onlooker {
     @Override
     public synchronized void opened(Link link) {
         links.add(link);
-        if (passed) {
-            tell(link);
-        }
+        tell(link);
     }
 
     @Override
@@ -71,50 +91,78 @@ public final class KeyCheck implements Uplink.Onlooker {
     public synchronized void permitted(Link link, int format) {
         if (!brokersListen && format >= Format.SHARED_FINGERPRINTS) {
             brokersListen = true;
+            askedNanos = clockNanos.getAsLong();
             tellAgain();
         }
         if (brokersListen) {
-            tell(link);
+            links.forEach(this::tell);
+            passIfAnswered();
         } else if (!passed) {
+            unproven = List.of();
             pass();
         }
     }
 
     @Override
-    public synchronized void heard(KeyFrame others) {
+    public synchronized void heard(String broker, KeyFrame others) {
+        boolean isFirst = answered.add(broker);
         for (SigningKey key : keys) {
             if (!refused && others.contradicts(nameOf(key))) {
                 String problem = key.secret().setting() + ": the other bidders have another value of key " + key.id()
                         + ", so each would refuse the other's wins. Put their value back, and add the new one under a"
                         + " new id";
-                if (!passed && unrecorded.contains(key)) {
-                    refused = true;
+                if ((!passed || isFirst) && isUnproven(key)) {
+                    withdraw();
                     onRefused.accept(new UserError(problem));
                 } else {
                     LOG.error("{}", problem);
                 }
             }
         }
-        if (!passed && !refused) {
+        passIfAnswered();
+    }
+
+    private boolean isUnproven(SigningKey key) {
+        return unproven.stream().anyMatch(each -> nameOf(each).equals(nameOf(key)));
+    }
+
+    private void passIfAnswered() {
+        if (!passed
+                && !refused
+                && !answered.isEmpty()
+                && (answered.size() == brokers || clockNanos.getAsLong() - askedNanos >= PATIENCE.toNanos())) {
             pass();
         }
     }
 
+    /** Takes the unproven values off its disk and its brokers, where they would keep the right ones out. */
+    private void withdraw() {
+        if (passed) {
+            keys = keys.stream().filter(key -> !isUnproven(key)).toList();
+            recordKeys();
+            tellAgain();
+        }
+        passed = false;
+        refused = true;
+    }
+
     private void pass() {
+        recordKeys();
+        passed = true;
+        tellAgain();
+    }
+
+    private void recordKeys() {
         try {
             record.update(keys);
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot record the signing keys, so the next start will ask a broker again: {}", e.toString());
         }
-        passed = true;
-        tellAgain();
     }
 
     private void tellAgain() {
         told.clear();
-        if (passed) {
-            links.forEach(this::tell);
-        }
+        links.forEach(this::tell);
     }
 
     private void tell(Link link) {

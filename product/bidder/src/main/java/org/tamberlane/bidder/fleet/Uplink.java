@@ -45,7 +45,7 @@ public final class Uplink implements AutoCloseable {
         /** Follows each reply of a broker that is in touch with a shard, which is at this format. */
         default void permitted(Link link, int format) {}
 
-        default void heard(KeyFrame others) {}
+        default void heard(String broker, KeyFrame others) {}
     }
 
     private final Onlooker onlooker;
@@ -239,7 +239,7 @@ public final class Uplink implements AutoCloseable {
         @Override
         public void received(Link link, byte[] frame) {
             if (KeyFrame.is(frame)) {
-                onlooker.heard(KeyFrame.decode(frame));
+                onlooker.heard(broker, KeyFrame.decode(frame));
                 return;
             }
             Message message = Wire.decode(frame);

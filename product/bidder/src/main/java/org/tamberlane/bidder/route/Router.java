@@ -43,6 +43,7 @@ public final class Router implements RequestHandler {
     private final Supplier<Settings> latestSettings;
     private final BidEndpoint bids;
     private final NoticeEndpoint notices;
+    private final BooleanSupplier trustsKeys;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -59,6 +60,7 @@ public final class Router implements RequestHandler {
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
+        this.trustsKeys = trustsKeys;
         notices = new NoticeEndpoint(committersByShard, trustsKeys, answers, bids::isPastWindow, meters);
         this.meters = meters;
         settings = latestSettings.get();
@@ -138,7 +140,7 @@ public final class Router implements RequestHandler {
         if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bids.handle(request, responder, route.exchange, urls, route.meters);
+            bids.handle(request, responder, route.exchange, trustsKeys.getAsBoolean() ? urls : null, route.meters);
         }
         return Kind.URGENT;
     }

@@ -17,33 +17,37 @@ import org.tamberlane.node.config.SigningKey;
 import org.tamberlane.node.link.Link;
 
 class KeyCheckTest {
+    private static final KeyFrame NOBODY = new KeyFrame(List.of(), true);
+
     @TempDir
     Path dataDir;
 
     private final List<UserError> refusals = new ArrayList<>();
     private final Line broker = new Line();
+    private int brokers = 1;
+    private long nowNanos;
 
     @Test
     void aFreshBidderWithAnotherValueIsRefusedAndStartsOnceItIsPutRight() {
         KeyCheck wrong = start("marlin", Format.NEWEST);
         assertThat(broker.sent).containsExactly(frame("marlin", false));
-        wrong.heard(frame("swordfish", true));
+        wrong.heard("east", frame("swordfish", true));
         assertThat(wrong.hasPassed()).isFalse();
         assertThat(refusals).hasSize(1);
 
         KeyCheck right = start("swordfish", Format.NEWEST);
         assertThat(right.hasPassed()).isFalse();
-        right.heard(frame("swordfish", true));
+        right.heard("east", frame("swordfish", true));
         assertThat(right.hasPassed()).isTrue();
         assertThat(broker.sent.getLast()).isEqualTo(frame("swordfish", true));
     }
 
     @Test
     void aBidderThatHasRunWithAValueIsNotStoppedByAnother() {
-        start("swordfish", Format.NEWEST).heard(new KeyFrame(List.of(), true));
+        start("swordfish", Format.NEWEST).heard("east", NOBODY);
 
         KeyCheck again = start("swordfish", Format.NEWEST);
-        again.heard(frame("marlin", true));
+        again.heard("east", frame("marlin", true));
 
         assertThat(again.hasPassed()).isTrue();
         assertThat(refusals).isEmpty();
@@ -59,8 +63,51 @@ class KeyCheckTest {
         assertThat(broker.sent).containsExactly(frame("swordfish", true));
     }
 
+    @Test
+    void aNewBrokerThatKnowsNobodyDoesNotSettleIt() {
+        brokers = 2;
+        KeyCheck wrong = start("marlin", Format.NEWEST);
+        var far = new Line();
+        wrong.opened(far);
+        assertThat(far.sent).containsExactly(frame("marlin", false));
+        wrong.heard("west", NOBODY);
+        assertThat(wrong.hasPassed()).isFalse();
+        wrong.heard("east", frame("swordfish", true));
+        assertThat(refusals).hasSize(1);
+
+        KeyCheck right = start("swordfish", Format.NEWEST);
+        right.heard("west", NOBODY);
+        right.heard("east", frame("swordfish", true));
+        assertThat(right.hasPassed()).isTrue();
+    }
+
+    @Test
+    void aSilentBrokerHoldsUpNoStartButIsHeededWhenItAnswers() {
+        brokers = 2;
+        KeyCheck wrong = start("marlin", Format.NEWEST);
+        wrong.heard("west", NOBODY);
+        nowNanos += KeyCheck.PATIENCE.toNanos();
+        wrong.permitted(broker, Format.NEWEST);
+        assertThat(wrong.hasPassed()).isTrue();
+        wrong.heard("west", frame("pike", true));
+        assertThat(refusals).isEmpty();
+
+        wrong.heard("east", frame("swordfish", true));
+
+        assertThat(refusals).hasSize(1);
+        assertThat(wrong.hasPassed()).isFalse();
+        assertThat(broker.sent.getLast()).isEqualTo(NOBODY);
+        start("swordfish", Format.NEWEST);
+        assertThat(broker.sent.getLast()).isEqualTo(frame("swordfish", false));
+    }
+
     private KeyCheck start(String value, int format) {
-        var check = new KeyCheck(new KeyRecord(dataDir), List.of(new SigningKey(1, Secret.of(value))), refusals::add);
+        var check = new KeyCheck(
+                new KeyRecord(dataDir),
+                List.of(new SigningKey(1, Secret.of(value))),
+                brokers,
+                () -> nowNanos,
+                refusals::add);
         check.opened(broker);
         check.permitted(broker, format);
         return check;

@@ -180,6 +180,8 @@ class RouterTest {
         assertThat(post(burl.replace("/win/", "/win/A"), "", "", new Client()).status)
                 .isEqualTo(403);
         trustsKeys = false;
+        renew(Stops.NONE);
+        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
         assertThat(post(burl.replace("/win/", "/win/A"), "", "", new Client()).status)
                 .isEqualTo(503);
     }
