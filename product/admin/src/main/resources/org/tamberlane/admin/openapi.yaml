@@ -91,6 +91,8 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
+        - {name: if_status, in: query, description: Writes only if this is its status, schema: {$ref: "#/components/schemas/Status"}}
+        - {name: if_daily_budget, in: query, description: Writes only if this is its daily budget, schema: {type: string}}
       requestBody:
         required: true
         content:

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -79,6 +81,27 @@ class ConsoleTest {
     void stop() {
         browser.get("about:blank");
         api.close();
+    }
+
+    @Test
+    void aStreamOfPricesKeepsOutNeitherResumeNorABudget() {
+        api.patch("sale", "{\"status\": \"paused\"}");
+        open("write", "campaigns/sale");
+        var isOther = new AtomicBoolean();
+        var cents = new AtomicInteger(10);
+        api.shardOf("sale").beforeSubmit = _ -> {
+            if (isOther.compareAndSet(false, true)) {
+                api.patch("sale", "{\"bid_cpm\": 1." + cents.incrementAndGet() + "}");
+                isOther.set(false);
+            }
+        };
+
+        control("#pause").click();
+        awaitText("#outcome", "Resumed.");
+        typeBudget("10" + Keys.ENTER);
+        awaitText("#outcome", "The budget is saved.");
+
+        assertThat(stored()).isEqualTo("10.00 active");
     }
 
     @Test

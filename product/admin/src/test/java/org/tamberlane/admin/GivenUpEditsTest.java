@@ -77,6 +77,44 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
+    void aCutThatRepeatsThePriceUndoesNoLaterPrice() throws IOException {
+        api.patch("a", "{\"bid_cpm\": 20}").expect(200);
+        shard.catchUp();
+        var form = new Request("PATCH /v1/campaigns/a", "application/json", "{\"daily_budget\": 90, \"bid_cpm\": 20}");
+
+        giveUpAtTheFirstWrite(form, () -> api.patch("a", "{\"bid_cpm\": 0.5}").expect(200));
+
+        assertThat(api.get("/v1/campaigns/a").text("bid_cpm")).isEqualTo("0.50");
+    }
+
+    @Test
+    void aLateResumeDoesNotUndoAPauseThatFollowedAnotherResume() throws IOException {
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        var resume = new Request("PATCH /v1/campaigns/a", "application/json", "{\"status\": \"active\"}");
+
+        giveUpAtTheFirstWrite(resume, () -> {
+            api.patch("a", resume.body()).expect(200);
+            api.patch("a", CUT).expect(200);
+        });
+
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void aPauseWithALowerPriceIsMadeThoughItsSenderDoesNotWait() throws IOException {
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try (Socket socket = send(new Request(
+                "PATCH /v1/campaigns/a", "application/json", "{\"status\": \"paused\", \"bid_cpm\": 0.5}"))) {
+            socket.shutdownOutput();
+            awake.complete(true);
+            assertThat(status(socket)).isEqualTo(200);
+        }
+        assertThat(stored()).isEqualTo("100.00 paused");
+    }
+
+    @Test
     void aLateResumeDoesNotUndoAPauseThatChangedNothing() throws IOException {
         api.patch("a", CUT).expect(200);
         shard.catchUp();

@@ -60,6 +60,21 @@ class StopSwitchTest extends ApiTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aShardThatStopsItselfStopsNoOtherUntilANewStart(int failed) {
+        turn(true, KEY, "k").expect(200);
+        api.shards.get(failed).commit(new Command.Switch(Command.Switch.Scope.SHARD, "", true));
+
+        assertThat(api.get("/v1/bidding").text("shards_differ")).isEqualTo("true");
+        assertThat(turn(true, KEY, "k").expect(200).text("enabled")).isEqualTo("false");
+        api.call("PUT", "/v1/bidding", body(true, ", \"region\": \"east\"")).expect(200);
+        assertThat(stopped()).containsExactly(failed == 0, failed == 1);
+
+        assertThat(turn(true).expect(200).text("enabled")).isEqualTo("true");
+        assertThat(stopped()).containsOnly(false);
+    }
+
     @Test
     void aReadNeverSaysOnWhileAShardIsStopped() {
         api.shards.getLast().commit(new Command.Switch(Command.Switch.Scope.EVERYTHING, "", true));

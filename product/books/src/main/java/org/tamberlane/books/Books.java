@@ -116,7 +116,7 @@ public final class Books {
                 // This replica's own trouble, which the others won't meet.
                 throw e;
             } catch (RuntimeException e) {
-                state.apply(new Command.Switch(Command.Switch.Scope.EVERYTHING, "", true), winLog);
+                state.apply(new Command.Switch(Command.Switch.Scope.SHARD, "", true), winLog);
                 results.add(new Result.Failed(e));
             }
         }

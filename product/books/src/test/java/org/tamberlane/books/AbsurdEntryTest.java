@@ -22,6 +22,7 @@ import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.AccountId;
@@ -114,6 +115,9 @@ class AbsurdEntryTest {
 
         assertThat(results).first().isInstanceOf(Result.Failed.class);
         assertThat(story.books.reports().stops().everything()).isTrue();
+        assertThat(Turn.newest(List.of(story.books.state().turns())))
+                .as("what other shards copy")
+                .isEmpty();
         assertThat(story.books.state().timeline().ledgerMillis()).isEqualTo(100);
     }
 

@@ -32,12 +32,12 @@ class OrderedEditsTest {
         var story = new Story(10);
         story.apply(new Command.Step(0, 1_000));
 
-        assertThat(story.apply(RAISE.with(new Freshness(999, false)))).isEqualTo(new Result.Late(1_000));
+        assertThat(story.apply(RAISE.with(new Freshness(999)))).isEqualTo(new Result.Late(1_000));
         assertThat(dailyDollars(story)).isEqualTo(10);
 
-        story.apply(RAISE.with(new Freshness(1_000, false)));
+        story.apply(RAISE.with(new Freshness(1_000)));
         assertThat(dailyDollars(story)).isEqualTo(900);
-        assertThat(story.apply(RAISE.with(new Freshness(999, false)))).isInstanceOf(Result.Edited.class);
+        assertThat(story.apply(RAISE.with(new Freshness(999)))).isInstanceOf(Result.Edited.class);
     }
 
     @Test
@@ -60,7 +60,7 @@ class OrderedEditsTest {
         var story = new Story(10, Format.ORDERED_EDITS - 1);
         story.apply(new Command.Step(0, 1_000));
 
-        story.apply(RAISE.with(new Freshness(999, false)));
+        story.apply(RAISE.with(new Freshness(999)));
 
         assertThat(dailyDollars(story)).isEqualTo(900);
     }

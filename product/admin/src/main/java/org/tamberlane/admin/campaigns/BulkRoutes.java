@@ -61,7 +61,7 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(new Sender(call, stalls));
+        var writer = new Writer(new Sender(call, stalls), call.query().flag("refuse_steep_raises"));
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         // Before the file is read, so that a refusal is quick.

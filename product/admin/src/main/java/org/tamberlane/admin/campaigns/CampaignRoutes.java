@@ -34,7 +34,13 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
                 Route.get("/v1/campaigns", this::list, "after", "limit", "advertiser", "status", "flagged", "format"),
                 Route.get("/v1/campaigns/{id}", this::get),
                 Route.write("PUT", "/v1/campaigns/{id}", call -> write(call, Edit.Mode.REPLACE), "dry_run"),
-                Route.write("PATCH", "/v1/campaigns/{id}", call -> write(call, Edit.Mode.MERGE), "dry_run"));
+                Route.write(
+                        "PATCH",
+                        "/v1/campaigns/{id}",
+                        call -> write(call, Edit.Mode.MERGE),
+                        "dry_run",
+                        "if_status",
+                        "if_daily_budget"));
     }
 
     private void get(Call call) throws IOException {
@@ -52,7 +58,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
             return;
         }
         Editor.Written written;
-        try (var editor = new Editor(shards.of(call.id()), call.id(), new Writer(new Sender(call, stalls)))) {
+        try (var editor = new Editor(shards.of(call.id()), call.id(), new Writer(new Sender(call, stalls), false))) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
             written = editor.write(
@@ -77,6 +83,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
         var edit = new Edit(mode, json.put("id", call.id()), conditions(call));
+        var expected = Expected.of(call);
         return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
                 throw Problem.noCampaign(call.id());
@@ -91,7 +98,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
                                 unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
-            return edit.against(stored);
+            return expected.require(edit.against(stored));
         };
     }
 

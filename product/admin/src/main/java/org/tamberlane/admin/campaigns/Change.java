@@ -1,16 +1,32 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Restrictions;
+import org.tamberlane.books.command.Guard;
+import org.tamberlane.books.command.Limits;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Json;
 
-/** A valid edit, not yet committed. */
-record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write) {
+/**
+ * A valid edit, not yet committed.
+ *
+ * @param pinned the parts that must stay as in {@code before} until it is
+ */
+record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write, Set<Merge.Part> pinned) {
     static final long OUTLINES_BYTES = 800;
+
+    Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write) {
+        this(before, after, write, Set.of());
+    }
+
+    Change pinning(Set<Merge.Part> parts) {
+        return new Change(before, after, write, parts);
+    }
 
     /** In the order in which a bulk edit commits them. */
     enum Kind {
@@ -28,19 +44,46 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
         if (before.equals(after)) {
             return Kind.NONE;
         }
-        return Restrictions.recall(before, after) ? Kind.RECALL : Kind.UPDATE;
+        return Limits.of(after).recalls(Limits.of(before)) ? Kind.RECALL : Kind.UPDATE;
     }
 
-    /** Whether it could undo no cut, pause or other restriction, however late it came. */
+    /** Whether it only creates, or only tightens {@link Limits}. */
     boolean isHarmless() {
-        return before == null || Restrictions.onlyTightened(before, after);
+        if (before == null) {
+            return true;
+        }
+        Campaign wanted = after.outline();
+        Campaign tightened = before.outline()
+                .withStatus(wanted.status())
+                .withDailyBudget(wanted.dailyBudget())
+                .withTotalBudget(wanted.totalBudget())
+                .withOffer(before.outline().offer().withBidCpm(wanted.offer().bidCpm()));
+        return Limits.of(after).looserThan(Limits.of(before)).isEmpty()
+                && before.withOutline(tightened).sameSettings(after);
     }
 
-    /** Its write. One that yields replaces no version but the one that it was worked out from. */
-    CampaignWrite write(boolean yields) {
-        return yields && before != null && write.basedOnVersion() == CampaignWrite.ANY_VERSION
-                ? new CampaignWrite(after, before.version())
-                : write;
+    /** How it treats the writes that come between its plan and its commit. */
+    enum Manner {
+        /** It loosens nothing that they set. A whole campaign replaces none of them. */
+        YIELDS,
+        /** For a harmless one: it loosens nothing that they set, and a whole campaign sets only what it tightens. */
+        TIGHTENS,
+        OVERRIDES
+    }
+
+    CampaignWrite write(Manner manner, boolean refusesSteep) {
+        if (before == null) {
+            return write;
+        }
+        Limits seen = Limits.of(before);
+        CampaignWrite made = write.basedOnVersion() != CampaignWrite.ANY_VERSION
+                ? write
+                : switch (manner) {
+                    case YIELDS -> new CampaignWrite(after, before.version());
+                    case TIGHTENS -> Merge.write(Limits.of(after).otherThan(seen), before, after);
+                    case OVERRIDES -> write;
+                };
+        return made.with(new Guard(seen, pinned, manner != Manner.OVERRIDES, refusesSteep));
     }
 
     /** Nearly its size in the log. */

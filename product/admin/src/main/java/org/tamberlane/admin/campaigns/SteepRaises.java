@@ -7,13 +7,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.BulkPlan.Fault;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.Json;
 
 /** Finds the amounts that a bulk edit would raise more than tenfold, as a misplaced decimal mark does, or remove, as an empty cell does. */
 final class SteepRaises {
-    private static final int FACTOR = 10;
     private static final int MAX_LISTED = 1_000;
 
     private SteepRaises() {}
@@ -50,8 +50,7 @@ final class SteepRaises {
     }
 
     private static @Nullable Fault of(Planned planned, String field, @Nullable Money from, @Nullable Money to) {
-        // Ten times the largest budget would overflow.
-        if (from == null || (to != null && Math.ceilDiv(to.nanoUsd(), FACTOR) <= from.nanoUsd())) {
+        if (from == null || !Limits.isSteep(from.nanoUsd(), to == null ? Limits.UNLIMITED : to.nanoUsd())) {
             return null;
         }
         return new Fault(

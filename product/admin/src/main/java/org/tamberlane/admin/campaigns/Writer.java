@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.campaigns.Change.Manner;
 import org.tamberlane.admin.http.Sender;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Freshness;
@@ -11,7 +12,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 
 /** Takes one call's changes to the log, where they can commit only soon after their sender was last seen waiting. */
-record Writer(Sender sender) {
+record Writer(Sender sender, boolean refusesSteep) {
     /** In ledger time, which stands still in an outage. It covers a replica's lag and the way from the furthest region. */
     private static final long FRESH_MILLIS = 1_000;
 
@@ -30,17 +31,19 @@ record Writer(Sender sender) {
     List<WriteOutcome> commit(
             Shard shard, Function<Command, Result> submit, List<Change> changes, long key, boolean overtaken) {
         boolean harmless = changes.stream().allMatch(Change::isHarmless);
-        boolean yields = !overtaken || harmless;
-        var edit = new Command.Edit(
-                        actor(),
-                        changes.stream().map(change -> change.write(yields)).toList())
-                .withKey(key);
         long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
-        // One that can undo no cut is not kept waiting by a slow ledger.
-        long freshMillis = harmless ? MOST_FRESH_MILLIS : FRESH_MILLIS;
+        long freshMillis = FRESH_MILLIS;
         for (long startNanos = System.nanoTime(); ; Editor.checkPatience(startNanos)) {
-            sender.requireWaiting(harmless);
-            Result result = submit.apply(edit.with(new Freshness(seenMillis + freshMillis, yields)));
+            Manner manner = manner(harmless, overtaken);
+            var edit = new Command.Edit(
+                            actor(),
+                            changes.stream()
+                                    .map(change -> change.write(manner, refusesSteep))
+                                    .toList())
+                    .withKey(key);
+            // One that can undo no cut is not kept waiting by a slow ledger.
+            long allowedMillis = harmless && manner != Manner.OVERRIDES ? MOST_FRESH_MILLIS : freshMillis;
+            Result result = submit.apply(edit.with(new Freshness(seenMillis + allowedMillis)));
             if (!(result instanceof Result.Late late)) {
                 return ((Result.Edited) result).outcomes();
             }
@@ -48,5 +51,14 @@ record Writer(Sender sender) {
             long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
             freshMillis = Math.min(freshMillis + 2 * tookMillis, MOST_FRESH_MILLIS);
         }
+    }
+
+    /** Throws if the changes must not go on. */
+    private Manner manner(boolean harmless, boolean overtaken) {
+        if (overtaken && sender.isSurelyWaiting()) {
+            return Manner.OVERRIDES;
+        }
+        sender.requireWaiting(harmless);
+        return overtaken && harmless ? Manner.TIGHTENS : Manner.YIELDS;
     }
 }

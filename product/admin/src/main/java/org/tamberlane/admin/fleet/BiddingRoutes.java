@@ -90,7 +90,7 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
         return name;
     }
 
-    /** Shards that are apart, as only an earlier format leaves them, show as stopped wherever one of them is. */
+    /** Shards that are apart, as a failed command or an earlier format leaves them, show as stopped wherever one of them is. */
     private static void send(Call call, List<Stops> stops) throws IOException {
         ObjectNode json =
                 Json.MAPPER.createObjectNode().put("enabled", stops.stream().noneMatch(Stops::everything));

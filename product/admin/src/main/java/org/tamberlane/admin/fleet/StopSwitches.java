@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -51,7 +52,7 @@ public final class StopSwitches {
     /** Finishes any half-made turn first, so that the answer holds in every shard. */
     List<Stops> read() {
         shards.catchUp();
-        return isOrdered() ? stopsOf(level(onEvery(StopSwitches::turnsHere))) : onThisNode();
+        return isOrdered() ? levelled(onEvery(StopSwitches::turnsHere)) : onThisNode();
     }
 
     /** Returns the stops once every shard has the turn, or a later one. It needs no link to a leader. */
@@ -71,7 +72,7 @@ public final class StopSwitches {
             }
         });
         return numbered.size() == shards.all().size()
-                ? stopsOf(level(numbered))
+                ? levelled(numbered)
                 : onThisNode().stream().map(turn::applyTo).toList();
     }
 
@@ -82,8 +83,30 @@ public final class StopSwitches {
         sender.requireWaiting(false);
         Turn last = known.get(turn.id());
         Shard first = shards.all().getFirst();
-        List<Turn> decided = submit(first, turn.onlyAfter(last == null ? 0 : last.number()));
-        return stopsOf(level(onEvery(shard -> shard.equals(first) ? decided : List.copyOf(known.values()))));
+        boolean endsOwnStops = turn.scope() == Switch.Scope.EVERYTHING
+                && before.values().stream().anyMatch(turns -> ownStop(turns).isPresent())
+                && !isRepeat(first, turn);
+        Map<Shard, List<Turn>> after = new HashMap<>(
+                endsOwnStops ? onEvery(shard -> endOwnStop(shard, before.getOrDefault(shard, List.of()))) : before);
+        after.put(first, submit(first, turn.onlyAfter(last == null ? 0 : last.number())));
+        return levelled(after);
+    }
+
+    private static boolean isRepeat(Shard first, Switch turn) {
+        first.catchUp();
+        return first.read(books -> books.state().knowsKey(turn.key()));
+    }
+
+    private static List<Turn> endOwnStop(Shard shard, List<Turn> turns) {
+        return ownStop(turns)
+                .map(stop -> submit(shard, new Switch(Switch.Scope.SHARD, "", false).onlyAfter(stop.number())))
+                .orElse(turns);
+    }
+
+    private static Optional<Turn> ownStop(List<Turn> turns) {
+        return turns.stream()
+                .filter(turn -> turn.id().equals(Turn.Id.SHARD) && turn.stopped())
+                .findAny();
     }
 
     /** Starts to finish the turns that have stayed half made since the last call. One thread at a time may call it. */
@@ -173,11 +196,15 @@ public final class StopSwitches {
         return shard.read(books -> books.state().turns());
     }
 
-    private static List<Stops> stopsOf(Map<Turn.Id, Turn> turns) {
+    /** Levels the shards, and returns the stops of each. */
+    private List<Stops> levelled(Map<Shard, List<Turn>> turns) {
         Stops stops = Stops.NONE;
-        for (Turn turn : turns.values()) {
+        for (Turn turn : level(turns).values()) {
             stops = turn.applyTo(stops);
         }
-        return List.of(stops);
+        Stops shared = stops;
+        return turns.values().stream()
+                .map(each -> ownStop(each).map(stop -> stop.applyTo(shared)).orElse(shared))
+                .toList();
     }
 }

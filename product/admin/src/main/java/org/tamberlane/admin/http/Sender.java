@@ -26,6 +26,10 @@ public final class Sender {
         return call.actor();
     }
 
+    public boolean isSurelyWaiting() {
+        return !call.request().hasClientLeft() && !stalls.heldUp(readNanos);
+    }
+
     /**
      * Throws unless the write may go on. Ask after reading what it would override.
      *

@@ -85,8 +85,19 @@ export function campaignControls(id, path, show) {
     outcome.hidden = true;
   }
 
-  /** @type {(fields: object) => Promise<void>} */
-  const patch = async (fields) => show(await call(path, { method: "PATCH", body: JSON.stringify(fields) }));
+  /** @type {(fields: object, query?: string) => Promise<void>} */
+  const patch = async (fields, query = "") =>
+    show(await call(path + query, { method: "PATCH", body: JSON.stringify(fields) }));
+
+  /**
+   * Sets one field, if the campaign is as `seen`. After a refusal only that field need be, so that edits of others can't keep it out.
+   * A node of an earlier release knows only versions, and shows it by giving no `current_status`.
+   * @type {(field: string, value: string, seen: any, refusal?: Refusal) => Promise<void>}
+   */
+  const setField = (field, value, seen, refusal) =>
+    refusal?.problem.current_status
+      ? patch({ [field]: value }, `?if_${field}=${seen[field]}`)
+      : patch({ [field]: value, version: seen.version });
 
   /** @type {(error: Error) => boolean} */
   const isRefused = (error) => error instanceof Refusal && error.status < 500;
@@ -117,7 +128,7 @@ export function campaignControls(id, path, show) {
   /** Only another budget stands in its way. A change to anything else, such as the user's own pause, does not. */
   async function saveBudget() {
     const wanted = budget.value.trim();
-    for (let attempt = 1; ; attempt++) {
+    for (let attempt = 1, refusal; ; attempt++) {
       if (
         campaign.daily_budget !== replacing &&
         ![Number(wanted), unconfirmed].includes(Number(campaign.daily_budget))
@@ -127,7 +138,7 @@ export function campaignControls(id, path, show) {
         break;
       }
       try {
-        await patch({ daily_budget: wanted, version: campaign.version });
+        await setField("daily_budget", wanted, campaign, refusal);
         say("green", "The budget is saved.", "daily_budget");
         break;
       } catch (error) {
@@ -135,6 +146,7 @@ export function campaignControls(id, path, show) {
         if (error.status !== 412 || attempt === ATTEMPTS) {
           throw error;
         }
+        refusal = error;
         show(await call(path));
       }
     }
@@ -144,12 +156,12 @@ export function campaignControls(id, path, show) {
     unconfirmed = null;
   }
 
-  /** Only another status stands in its way. A pause that has met another edit is not kept waiting by more. */
+  /** Only another status stands in its way. */
   async function saveStatus(/** @type {"active" | "paused"} */ wanted) {
-    const seen = campaign.status;
-    for (let attempt = 1, version = campaign.version; ; attempt++) {
+    const seen = { status: campaign.status, version: campaign.version };
+    for (let attempt = 1, refusal; ; attempt++) {
       try {
-        await patch({ status: wanted, version });
+        await setField("status", wanted, seen, refusal);
         say("green", wanted === "paused" ? "Paused." : "Resumed.", "status");
         return;
       } catch (error) {
@@ -157,11 +169,13 @@ export function campaignControls(id, path, show) {
           throw error;
         }
         const status = error.problem.current_status ?? (await call(path)).status;
-        if (status !== seen) {
+        if (status !== seen.status) {
           say("bad", `Not saved: someone else has ${MADE[status]} this campaign.`);
           return;
         }
-        version = wanted === "paused" ? undefined : error.problem.current_version;
+        refusal = error;
+        // No edit may keep a pause out, at a node of any release.
+        seen.version = wanted === "paused" ? undefined : error.problem.current_version;
       }
     }
   }

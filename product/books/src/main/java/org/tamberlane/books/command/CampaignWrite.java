@@ -17,10 +17,15 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 public record CampaignWrite(
         PackedCampaign campaign,
         long basedOnVersion,
-        @Nullable Merge merge) {
+        @Nullable Merge merge,
+        @Nullable Guard guard) {
     public static final long ABSENT = 0;
     public static final long ANY_VERSION = -1;
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
+
+    public CampaignWrite(PackedCampaign campaign, long basedOnVersion, @Nullable Merge merge) {
+        this(campaign, basedOnVersion, merge, null);
+    }
 
     public CampaignWrite(PackedCampaign campaign, long basedOnVersion) {
         this(campaign, basedOnVersion, null);
@@ -42,6 +47,10 @@ public record CampaignWrite(
     /** Always stale, so it is stored only as the repeat of its command's key, and does not use that key up. */
     public static CampaignWrite probe(String id) {
         return new CampaignWrite(read(id).campaign, NO_SUCH_VERSION);
+    }
+
+    public CampaignWrite with(Guard newGuard) {
+        return new CampaignWrite(campaign, basedOnVersion, merge, newGuard);
     }
 
     public boolean isRead() {

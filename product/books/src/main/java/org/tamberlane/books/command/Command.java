@@ -138,18 +138,20 @@ public sealed interface Command {
         }
 
         public Turn.Id id() {
-            return new Turn.Id(scope, scope == Scope.EVERYTHING ? "" : name);
+            return new Turn.Id(scope, scope == Scope.REGION || scope == Scope.EXCHANGE ? name : "");
         }
 
         public enum Scope {
             EVERYTHING,
             REGION,
-            EXCHANGE
+            EXCHANGE,
+            /** Everything in one shard, which stops itself after a failed command. No other shard copies it. */
+            SHARD
         }
 
         public Stops applyTo(Stops stops) {
             return switch (scope) {
-                case EVERYTHING -> new Stops(stopped, stops.regions(), stops.exchanges());
+                case EVERYTHING, SHARD -> new Stops(stopped, stops.regions(), stops.exchanges());
                 case REGION -> new Stops(stops.everything(), applyTo(stops.regions()), stops.exchanges());
                 case EXCHANGE -> new Stops(stops.everything(), stops.regions(), applyTo(stops.exchanges()));
             };

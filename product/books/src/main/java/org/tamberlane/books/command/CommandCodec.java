@@ -232,11 +232,17 @@ public final class CommandCodec {
         out.bytes(CampaignCodec.encode(write.campaign()))
                 .number(write.basedOnVersion())
                 .optional(write.merge(), Merge::writeTo);
+        if (out.has(Format.ORDERED_EDITS)) {
+            out.optional(write.guard(), Guard::write);
+        }
     }
 
     private static CampaignWrite readCampaign(WireReader in) {
         return new CampaignWrite(
-                CampaignCodec.decodeCampaign(in.bytes()), in.number(), in.more() ? in.optional(Merge::read) : null);
+                CampaignCodec.decodeCampaign(in.bytes()),
+                in.number(),
+                in.more() ? in.optional(Merge::read) : null,
+                in.more() ? in.optional(Guard::read) : null);
     }
 
     private static long readKey(WireReader in) {

@@ -7,16 +7,15 @@ import org.tamberlane.escrow.wire.WireWriter;
  * What keeps an edit that was held up on its way to the log from undoing a later one.
  *
  * @param untilMillis the ledger time after which it is {@link Result.Late}
- * @param yields a patch is stale if it would loosen a campaign that has changed since it was read
  */
-public record Freshness(long untilMillis, boolean yields) {
-    public static final Freshness ANY = new Freshness(Long.MAX_VALUE, false);
+public record Freshness(long untilMillis) {
+    public static final Freshness ANY = new Freshness(Long.MAX_VALUE);
 
     static void write(WireWriter out, Freshness freshness) {
-        out.number(freshness.untilMillis).flag(freshness.yields);
+        out.number(freshness.untilMillis);
     }
 
     static Freshness read(WireReader in) {
-        return new Freshness(in.amount(), in.flag());
+        return new Freshness(in.amount());
     }
 }

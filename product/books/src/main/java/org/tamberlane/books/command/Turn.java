@@ -19,6 +19,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 public record Turn(Id id, long number, long key) {
     /** One switch. The fleet's has no name. */
     public record Id(Switch.Scope scope, String name) {
+        public static final Id SHARD = new Id(Switch.Scope.SHARD, "");
         public static final Comparator<Id> ORDER =
                 Comparator.comparing(Id::scope).thenComparing(Id::name);
     }
@@ -31,11 +32,12 @@ public record Turn(Id id, long number, long key) {
         return new Switch(id.scope, id.name, stopped()).applyTo(stops);
     }
 
-    /** The highest turn of each switch. */
+    /** The highest turn of each switch that the shards share. */
     public static NavigableMap<Id, Turn> newest(Collection<List<Turn>> lists) {
         NavigableMap<Id, Turn> newest = new TreeMap<>(Id.ORDER);
         lists.forEach(turns -> turns.forEach(
                 turn -> newest.merge(turn.id, turn, (one, other) -> other.number > one.number ? other : one)));
+        newest.remove(Id.SHARD);
         return newest;
     }
 

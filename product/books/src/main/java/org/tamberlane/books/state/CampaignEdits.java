@@ -5,8 +5,8 @@ import java.util.List;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Freshness;
+import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Merge;
-import org.tamberlane.books.command.Restrictions;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -15,13 +15,13 @@ import org.tamberlane.escrow.wire.Format;
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
 record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
     Result apply(Command.Edit edit) {
-        Freshness freshness = timeline.format() >= Format.ORDERED_EDITS ? edit.freshness() : Freshness.ANY;
+        Freshness freshness = isOrdered() ? edit.freshness() : Freshness.ANY;
         if (timeline.ledgerMillis() > freshness.untilMillis()) {
             return new Result.Late(timeline.ledgerMillis());
         }
         campaigns.zones.learn(edit.zones());
         List<WriteOutcome> written = new ArrayList<>();
-        edit.writes().forEach(write -> written.add(write(edit.actor(), write, freshness.yields())));
+        edit.writes().forEach(write -> written.add(write(edit.actor(), write)));
         if (written.size() > 1) {
             // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
             written.replaceAll(outcome -> outcome.with(null));
@@ -39,24 +39,31 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
                 : earlier;
     }
 
-    private WriteOutcome write(String actor, CampaignWrite write, boolean yields) {
+    private WriteOutcome write(String actor, CampaignWrite write) {
         Merge merge = write.merge();
+        CampaignBook book = campaigns.byId().get(write.campaign().id());
+        if (book == null) {
+            return merge == null
+                    ? campaigns.write(actor, write)
+                    : new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT);
+        }
+        PackedCampaign before = book.packed();
+        PackedCampaign wanted = merge == null ? write.campaign() : merge.onto(before, write);
+        if (wanted == null) {
+            return new WriteOutcome(WriteOutcome.Kind.STALE, before.version());
+        }
+        Guard guard = write.guard();
+        if (guard != null && isOrdered() && !guard.allows(write.basedOnVersion(), before, wanted)) {
+            return new WriteOutcome(WriteOutcome.Kind.STALE, before.version(), before);
+        }
         if (merge == null) {
             return campaigns.write(actor, write);
         }
-        CampaignBook book = campaigns.byId().get(write.campaign().id());
-        if (book == null) {
-            return new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT);
-        }
-        PackedCampaign before = book.packed();
-        PackedCampaign merged = merge.onto(before, write);
-        if (merged == null) {
-            return new WriteOutcome(WriteOutcome.Kind.STALE, before.version());
-        }
-        if (yields && write.basedOnVersion() != before.version() && Restrictions.anyLoosened(before, merged)) {
-            return new WriteOutcome(WriteOutcome.Kind.STALE, before.version(), before);
-        }
-        WriteOutcome outcome = campaigns.write(actor, new CampaignWrite(merged, before.version()));
+        WriteOutcome outcome = campaigns.write(actor, new CampaignWrite(wanted, before.version()));
         return write.basedOnVersion() == before.version() ? outcome : outcome.with(book.packed());
+    }
+
+    private boolean isOrdered() {
+        return timeline.format() >= Format.ORDERED_EDITS;
     }
 }

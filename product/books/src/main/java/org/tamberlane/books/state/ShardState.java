@@ -252,7 +252,7 @@ public final class ShardState {
     }
 
     public Stops stops() {
-        return switches.stops;
+        return switches.inForce();
     }
 
     public List<Turn> turns() {

@@ -25,11 +25,17 @@ final class Switches {
     /** A switch that has no turn here is at 1 if an earlier format stopped it, and otherwise at 0. */
     private final NavigableMap<Turn.Id, Turn> turnById = new TreeMap<>(Turn.Id.ORDER);
 
+    /** Without the shard's own stop, from the format that numbers turns. */
     Stops stops = Stops.NONE;
 
     Switches(Timeline timeline, RecentEdits recentEdits) {
         this.timeline = timeline;
         this.recentEdits = recentEdits;
+    }
+
+    Stops inForce() {
+        Turn own = turnById.get(Turn.Id.SHARD);
+        return own != null && own.stopped() ? own.applyTo(stops) : stops;
     }
 
     Result turn(Switch flip) {
@@ -81,7 +87,9 @@ final class Switches {
 
     private void set(Turn turn) {
         turnById.put(turn.id(), turn);
-        stops = turn.applyTo(stops);
+        if (!turn.id().equals(Turn.Id.SHARD)) {
+            stops = turn.applyTo(stops);
+        }
     }
 
     private long numberOf(Turn.Id id) {
