@@ -22,3 +22,10 @@ Our first rule went back at once while no money had moved. That would have broke
 That was not tried, since it trades the promise that such a leap moves the date for lost bids.
 
 **Cost.** Format 6, and four fields in a snapshot.
+
+## What the fix broke
+
+A second tester, also a model, showed that the dispute weakened a promise: clocks that were behind for ten minutes opened an earlier date, and a $1 budget bought $2 (`ops_clocks_behind_open_a_budget`). I had chosen that trade, and it was the wrong way round, since a false date loses bids and an earlier one overspends.
+The timed dispute is gone. Only a shard with no campaigns goes back, which is the script's case, and one that has campaigns keeps its false date as before.
+
+That tester also found that "nothing is at risk" was false. An empty shard that followed a five-second lag kept the error for good, and later believed any lag up to it at once. The error is now forgotten when the clocks are back at the first time. Both new tests failed first.

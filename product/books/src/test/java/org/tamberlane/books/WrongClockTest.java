@@ -142,30 +142,29 @@ class WrongClockTest {
     }
 
     @Test
-    void withCampaignsAnEarlierDateMustOutlastTheFirst() {
-        story.win(story.holder().want(1).bid(), 1);
-        story.pass(1_800_000);
+    void withCampaignsClocksThatFallBehindLeaveTheDateStandingHoweverLong() {
         story.wall(LAST_MONTH);
-        story.pass(1_700_000);
+        story.pass(3_600_000);
         story.wall(LAST_MONTH);
         assertThat(story.spend().day()).isEqualTo("2027-01-04");
+    }
 
-        story.pass(200_000);
-        story.wall(LAST_MONTH);
-        assertThat(story.spend().day()).isEqualTo("2026-12-04");
-        assertThat(story.spend("2027-01-04").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
-
-        story.wall(AGAIN);
-        story.pass(2_000);
-        assertThat(story.holder().want(10).granted).isEqualTo(9);
+    @Test
+    void aLagOfEmptyBooksIsForgottenOnceTheClocksAreRight() {
+        var empty = new Story();
+        empty.wall(LAST_MONTH);
+        empty.wall("2027-01-04T12:00:05Z");
+        empty.put(campaign(10));
+        empty.wall("2027-01-01T12:00:00Z");
+        assertThat(empty.spend().day()).isEqualTo("2027-01-04");
     }
 
     @Test
     void clocksThatHaveLostTheirSettingNeverTakeTheDateBack() {
-        story.wall("2000-01-01T00:00:00Z");
-        story.pass(7_200_000);
-        story.wall("2000-01-01T02:00:00Z");
-        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        var empty = new Story();
+        empty.wall("2000-01-01T00:00:00Z");
+        empty.put(campaign(10));
+        assertThat(empty.spend().day()).isEqualTo("2027-01-04");
     }
 
     @Test

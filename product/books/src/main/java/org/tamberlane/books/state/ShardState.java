@@ -113,9 +113,7 @@ public final class ShardState {
                 if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)
                         || (timeline.format() >= Format.DATE_RETURNS
                                 && timeline.wallClock.dispute(
-                                        time,
-                                        timeline.ledgerMillis(),
-                                        !campaigns.all().isEmpty()))) {
+                                        time, !campaigns.all().isEmpty()))) {
                     campaigns.calendar.goBack();
                 }
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);

@@ -15,7 +15,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * with ledger time, which is never fast, so the living need not all be right. A
  * minority of wrong clocks can't move it outside the right ones. It goes back only when a majority says that it is well
  * ahead, and names a time that ledger time does not rule out. That rests on the first time, which may have been wrong
- * too, so an earlier one replaces it once it has lasted longer.
+ * too, so an earlier one replaces it while the books are empty.
  */
 final class WallClock {
     /** A smaller error is waited out. */
@@ -23,9 +23,6 @@ final class WallClock {
 
     /** The start of 2026, before any ledger existed. A clock that has lost its setting is earlier. */
     private static final long EARLIEST_MILLIS = 1_767_225_600_000L;
-
-    /** However young the books are, clocks that fall behind for less than this move no money to an earlier date. */
-    private static final long LEAST_DISPUTE_MILLIS = 600_000;
 
     /** Replicas report every second. */
     private static final long SILENT_MILLIS = 2_000;
@@ -44,13 +41,8 @@ final class WallClock {
     /** How far {@link #reachedMillis} is ahead of the truth, since the first time proved wrong. */
     private long errorMillis;
 
-    /** For how much ledger time a majority has been naming a time that it rules out. */
-    private long disputedMillis;
-
-    /** Those whose latest report named such a time. */
+    /** Those whose latest report named a time that ledger time rules out. */
     private final NavigableSet<String> disputing = new TreeSet<>();
-
-    private boolean isDisputed;
 
     /** Zero until a majority has reported. */
     long millis() {
@@ -64,7 +56,6 @@ final class WallClock {
 
     void step(long byMillis) {
         reachedMillis = Math.min(reachedMillis + byMillis, millis + errorMillis);
-        disputedMillis += isDisputed ? byMillis : 0;
     }
 
     /** A report that is well ahead first waits for the others to reach it, or a dead node would stay wrong for good. */
@@ -83,27 +74,24 @@ final class WallClock {
 
     /**
      * Follows {@link #report}, and returns whether the time went back. Clocks that were put right can't be told from
-     * clocks that have fallen behind, so the time that has had more of the ledger's running time wins.
-     *
-     * @param hasCampaigns without any, going back risks nothing
+     * clocks that have fallen behind, and an earlier date has a fresh budget, so only books without campaigns go back.
      */
-    boolean dispute(Command.WallTime time, long ledgerMillis, boolean hasCampaigns) {
+    boolean dispute(Command.WallTime time, boolean hasCampaigns) {
+        if (millis >= reachedMillis - WELL_AHEAD_MILLIS) {
+            errorMillis = 0;
+        }
         disputing.remove(time.replica());
         if (time.wallMillis() >= EARLIEST_MILLIS && time.wallMillis() < surelyReachedMillis() - WELL_AHEAD_MILLIS) {
             disputing.add(time.replica());
         }
         disputing.retainAll(time.members());
-        isDisputed = disputing.size() > time.members().size() / 2;
-        disputedMillis = isDisputed ? disputedMillis : 0;
-        if (!isDisputed || (disputedMillis < Math.max(LEAST_DISPUTE_MILLIS, ledgerMillis / 2) && hasCampaigns)) {
+        if (hasCampaigns || disputing.size() <= time.members().size() / 2) {
             return false;
         }
         millis = disputing.stream().mapToLong(millisByReplica::get).max().orElseThrow();
         errorMillis = reachedMillis - millis;
         disputing.clear();
         objecting.clear();
-        isDisputed = false;
-        disputedMillis = 0;
         return true;
     }
 
@@ -146,7 +134,7 @@ final class WallClock {
     void write(WireWriter out) {
         write(millisByReplica, out.number(millis));
         out.number(reachedMillis).list(objecting, WireWriter::text);
-        out.number(errorMillis).number(disputedMillis).flag(isDisputed).list(disputing, WireWriter::text);
+        out.number(errorMillis).list(disputing, WireWriter::text);
         write(ageByReplica, out);
     }
 
@@ -169,8 +157,6 @@ final class WallClock {
         }
         if (in.more()) {
             errorMillis = in.amount();
-            disputedMillis = in.amount();
-            isDisputed = in.flag();
             disputing.addAll(in.list(WireReader::text));
         }
         if (in.more()) {

@@ -100,7 +100,7 @@ public final class Format {
     /** Turns of the stop switch have one order in all shards, and an edit that was given up goes stale. */
     public static final int ORDERED_EDITS = 6;
 
-    /** A majority that keeps to an earlier date takes the shard back to it, however far. */
+    /** A majority's earlier date takes a shard that has no campaigns back to it, however far. */
     public static final int DATE_RETURNS = 6;
 
     /** Bidders tell brokers their signing keys' fingerprints, and a new one compares its own. */
