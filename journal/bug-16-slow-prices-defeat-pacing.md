@@ -43,3 +43,10 @@ The 4% that remains comes from the plan, which runs faster while it believes tha
 **Tests.** `PacingTest.slowPricesStartNoRush`. The scripts give 0.5% and 0.7% of the budget.
 
 **Cost.** No format. `SHORT_FLIGHTS`, `COLD_START` and `OUTAGE` moved by little. An exchange that never sends its multiplier keeps its campaigns up to one window's kept money behind their plans.
+
+## What a second tester found
+
+- **The fix starved campaigns whose final losses are slow** (`money_slow_losses_starve_plan`). I had left final losses out, and where every loss is told nothing lapses, so each open bid counted in full for good. Losses now count in the share that is older than a hold.
+  In the new case `MOSTLY_LOST` such a campaign was 5.5% of its budget behind after 20 minutes, and now 0.7%. "Losses first" at 20% won goes 2.9% ahead, where it went 2.0.
+- **"Whatever the delays" holds only at a steady win rate** (`money_new_slow_wins_rush`). A campaign that wins 2% must have fifty times its plan in open bids. If they all turn out to have won, and are told after three minutes, it is 90% of its budget ahead before any notice says so.
+  Until then its notices differ from those of a campaign that has begun to lose everything in no way. Stopping whenever the wins stop would bound it, at a cost in delivery that was not measured. This is open.

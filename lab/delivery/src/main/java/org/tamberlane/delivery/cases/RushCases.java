@@ -31,13 +31,35 @@ final class RushCases {
                 lines.add(line);
             }
         }
+        play(market, lines, size, figures, () -> {
+            lines.stream().filter(line -> line.slowShare == 0).forEach(line -> line.slowShare = 1);
+            market.changeLeader();
+        });
+    }
+
+    /** Two campaigns win one bid in fifty. One hears of its losses late, and the other comes to win all, and hear late. */
+    static void mostlyLost(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        Line slowLosses = winner("slow losses", 100, 250, 300);
+        slowLosses.finalLosses = true;
+        slowLosses.lossMillis = 280_000;
+        Line turning = winner("sudden slow wins", 100, 250, 300);
+        turning.slowMillis = 180_000;
+        List<Line> lines = List.of(slowLosses, turning);
+        lines.forEach(line -> line.winShare = 0.02);
+        play(market, lines, size, figures, () -> {
+            turning.winShare = 1;
+            turning.slowShare = 1;
+        });
+    }
+
+    private static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {
         market.write(lines);
         List<Watch> watches = lines.stream().map(Watch::new).toList();
         for (int second = 1; second <= size.seconds(); second++) {
             market.run(1_000);
             if (second == size.seconds() / 2) {
-                lines.stream().filter(line -> line.slowShare == 0).forEach(line -> line.slowShare = 1);
-                market.changeLeader();
+                atHalfTime.run();
             }
             for (Watch watch : watches) {
                 watch.afterSecond((double) market.plan(watch.line).plannedNanoUsd(market.world.wallMillis()));

@@ -36,8 +36,10 @@ public final class Line {
     /** A slow price comes after a notice of zero, which is not slow. */
     public boolean zeroFirst;
 
-    /** Each lost bid gets a final loss notice at once. */
+    /** Each lost bid gets a final loss notice, after {@link #lossMillis}. */
     public boolean finalLosses;
+
+    public long lossMillis;
 
     /** This share of its matches may be shown {@link #delaySeconds} after the bid, and the rest at once. */
     public double delayedShare;

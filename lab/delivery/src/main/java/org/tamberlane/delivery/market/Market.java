@@ -185,7 +185,8 @@ public final class Market {
         line.matches++;
         line.matchesByRegion[bidder.region()]++;
         if (reference.covers(line.number, line.priceNanoUsd) && isOnPlan(line)) {
-            long holdMillis = wins ? noticeMillis + slowMillis : line.finalLosses ? 0 : Fleet.WIN_WINDOW_MILLIS;
+            long holdMillis =
+                    wins ? noticeMillis + slowMillis : line.finalLosses ? line.lossMillis : Fleet.WIN_WINDOW_MILLIS;
             reference.bid(line.number, line.priceNanoUsd, millis() + holdMillis, cost);
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
@@ -204,7 +205,7 @@ public final class Market {
             if (wins) {
                 notifyAfter(noticeMillis + slowMillis, bidder, new Notice(Notice.Kind.WIN, bid, paid, 0));
             } else if (line.finalLosses) {
-                notifyAfter(0, bidder, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
+                notifyAfter(line.lossMillis, bidder, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
             }
         }
     }

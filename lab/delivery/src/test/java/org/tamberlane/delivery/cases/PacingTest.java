@@ -75,6 +75,15 @@ class PacingTest {
     }
 
     @Test
+    void slowLossesHoldNothingBackButSuddenSlowWinsStillOvershoot() {
+        Figures figures = Case.MOSTLY_LOST.run(new Case.Size(12, 20, 1_200, 7));
+        assertThat(named(figures, "furthest behind, slow losses")).hasSize(1).allMatch(percent -> percent <= 1);
+        List<Double> ahead = named(figures, "furthest ahead, sudden slow wins");
+        assertThatThrownBy(() -> assertThat(ahead).allMatch(percent -> percent <= 5), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void whatIsLeasedAtMidnightFitsTheNewDay() {
         Figures figures = Case.MIDNIGHT_RUSH.run(SIZE);
         assertThat(named(figures, "leased before")).hasSize(5).allMatch(percent -> percent <= 1.5);

@@ -23,9 +23,12 @@ record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd
     static SlowNotices of(DayMoney money, BiddingHours hours, PlanMark mark) {
         double bid = (double) money.bid();
         double owed = (double) money.owed();
-        // Final losses are left out, as they may come sooner than the wins.
         double won = Math.max(owed, Math.min((double) money.wins() * bid, (double) money.resolved()));
-        double chargedShare = (owed + bid) / (won + bid + (double) money.lapsed()) / trust(money, mark);
+        // Final losses may come sooner than the wins, so only those count that would have lapsed by now.
+        double biddingMillis = Math.max(money.holdMillis(), (double) mark.biddingMillisAt(money.wallMillis()));
+        double losses = Math.max(0, (double) money.resolved() - won);
+        double lost = (double) money.lapsed() + losses * (1 - money.holdMillis() / biddingMillis);
+        double chargedShare = (owed + bid) / (won + bid + lost) / trust(money, mark);
 
         double openMillis = hours.millisLeftAt(money.openedMillis());
         double planMillis = Math.max(1, openMillis + hours.laterTraffic());
