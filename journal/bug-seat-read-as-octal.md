@@ -9,3 +9,5 @@
 **Tests.** `FleetConfigTest.anIdWithoutQuotesStaysAsItIsWritten`, in which five of six cases failed first.
 
 **Cost.** In `bid_ext`, `0123` and `yes` now go out as strings.
+
+**What the fix missed and broke.** A second tester, also a model, found that `7301e45` still changed, and that `version: 1.0` and `http_port: 61_999` were now refused (`config_ids_like_decimals`). A decimal now keeps its text beside its value, and a number is read in any of YAML's forms. Eight new cases failed first.

@@ -47,7 +47,8 @@ final class FleetReader {
                 "tcf_vendor_id",
                 "signing",
                 "admin_tokens");
-        root.get("version").matching("1", "1");
+        Setting version = root.get("version");
+        version.require(Yaml.inDigits(version.text()).equals("1"), "must be 1, not '" + version.text() + "'");
         return new FleetReader(root).fleet();
     }
 

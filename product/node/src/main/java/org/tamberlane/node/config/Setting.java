@@ -89,7 +89,9 @@ record Setting(String path, JsonNode value, Path folder) {
 
     int number(int least, int most) {
         String range = "a whole number from " + least + " to " + most;
-        int number = Integer.parseInt(matching("\\d{1,9}", range));
+        String digits = text().matches("\\d+") ? text() : Yaml.inDigits(text());
+        require(digits.matches("\\d{1,9}"), "must be " + range + ", not '" + text() + "'");
+        int number = Integer.parseInt(digits);
         require(number >= least && number <= most, "must be " + range + ", not " + number);
         return number;
     }

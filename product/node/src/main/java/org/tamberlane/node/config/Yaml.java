@@ -9,10 +9,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,15 +57,45 @@ public final class Yaml {
                     (token = parser.nextToken()) != null
                             && !parser.getParsingContext().inRoot(); ) {
                 JsonPointer at = parser.getParsingContext().pathAsPointer();
-                if ((token == JsonToken.VALUE_NUMBER_INT || token.isBoolean())
+                if ((token.isNumeric() || token.isBoolean())
                         && !root.at(at).asText().equalsIgnoreCase(parser.getText())) {
+                    JsonNode written = token == JsonToken.VALUE_NUMBER_FLOAT
+                            ? new WrittenDecimal(parser.getDecimalValue(), parser.getText())
+                            : TextNode.valueOf(parser.getText());
                     switch (root.at(at.head())) {
-                        case ObjectNode group -> group.put(at.last().getMatchingProperty(), parser.getText());
-                        case ArrayNode list -> list.set(at.last().getMatchingIndex(), parser.getText());
+                        case ObjectNode group -> group.set(at.last().getMatchingProperty(), written);
+                        case ArrayNode list -> list.set(at.last().getMatchingIndex(), written);
                         default -> throw new IllegalStateException("a value outside any group or list");
                     }
                 }
             }
+        }
+    }
+
+    /** The whole number that this text is in any of YAML's forms, or else the text. */
+    static String inDigits(String text) {
+        try {
+            JsonNode value = MAPPER.readTree(text);
+            return value.canConvertToExactIntegral() && value.canConvertToInt() ? "" + value.intValue() : text;
+        } catch (JacksonException _) {
+            return text;
+        }
+    }
+
+    /** It stays a number where JSON is wanted, and is 7301e45 where an id is. */
+    private static final class WrittenDecimal extends DecimalNode {
+        private static final long serialVersionUID = 1;
+
+        private final String text;
+
+        WrittenDecimal(BigDecimal value, String text) {
+            super(value);
+            this.text = text;
+        }
+
+        @Override
+        public String asText() {
+            return text;
         }
     }
 

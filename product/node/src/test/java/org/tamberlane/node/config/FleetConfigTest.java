@@ -1,6 +1,7 @@
 package org.tamberlane.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -25,11 +26,19 @@ class FleetConfigTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0042", "0x1F", "1_000", "1.10", "no", "42"})
+    @ValueSource(strings = {"0042", "0x1F", "1_000", "1.10", "no", "42", "7301e45", "007.10", "0.0000001"})
     void anIdWithoutQuotesStaysAsItIsWritten(String seat) throws IOException {
         TestFleet.edit(file, "final_losses: true", "seat: " + seat);
 
         assertThat(FleetConfig.read(file).exchanges().getLast().seat()).isEqualTo(seat);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.0", "+1", "0x1", "0_1", "01"})
+    void aNumberMayBeInAnyOfYamlsForms(String one) throws IOException {
+        TestFleet.edit(file, "version: 1", "version: " + one);
+
+        assertThatNoException().isThrownBy(() -> FleetConfig.read(file));
     }
 
     @Test
