@@ -18,3 +18,5 @@ We kept a failure to *open* a file as an error. Out of descriptors, it would oth
 **Tests.** `ReplicaTest.aLeaderReplacesItsDamagedSnapshotAndTheFollowerKeepsNoFragments` and `aDamagedChecksumFileStopsNoReplica`, and two in `BlockLogTest`, which all failed first. A unit can't have a bad sector, so that one's test is its script.
 
 **Cost.** A `stat` for each append to the win log, and one more read of a snapshot for each sending.
+
+**What it missed.** A second tester, also a model, deleted a whole history folder that had no file open, and the follower exited at its next snapshot (`ledger_missing_folder_stops_node`). A sync now makes the folder again. `BlockLogTest.norDoesAMissingFolderWithNoFileOpen` failed first.

@@ -154,6 +154,13 @@ class FlawsTest {
         assertThat(Flaws.of(CampaignJson.read(with("cities", text)))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"à®®à®¾à®²à¯ˆ", "å®®å´Ž"})
+    void aMisreadLetterThatEndsInTwoSignsIsStillRefused(String text) {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> CampaignJson.read(with("cities", text)));
+    }
+
     @Test
     void aBlockedCategoryIsAPublicCodeOrName() {
         assertThat(Flaws.of(CampaignJson.read(with("blocked_categories", "Alcohol|Gambling"))))

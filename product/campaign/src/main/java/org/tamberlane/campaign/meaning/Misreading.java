@@ -12,8 +12,8 @@ final class Misreading {
     /** How Windows-1252 shows the bytes 80 to BF, which continue a character in UTF-8. */
     private static final String TAIL = "[\\x{80}-\\x{bf}€‚ƒ„…†‡ˆ‰Š‹ŒŽ‘’“”•–—˜™š›œžŸ]";
 
-    private static final Pattern MISREAD_CHARACTER =
-            Pattern.compile("[ÂÃÄÅÆÈÎÏÐÑÒÕÖ×ØÙÚÛ]" + TAIL + "|[à-ï](?![®™©]{2})" + TAIL + "{2}|ð" + TAIL + "{3}");
+    private static final Pattern MISREAD_CHARACTER = Pattern.compile(
+            "[ÂÃÄÅÆÈÎÏÐÑÒÕÖ×ØÙÚÛ]" + TAIL + "|[à-ï](?!(?<=[A-Za-z].)[®™©]{2})" + TAIL + "{2}|ð" + TAIL + "{3}");
 
     /** A lost character, a Latin letter misread in any text, or one misread as Mac Roman. */
     private static final Pattern SURELY_MISREAD =

@@ -146,7 +146,7 @@ public final class Segments implements Closeable {
                     Durable.sync(path(start));
                 }
             }
-            Durable.sync(folder);
+            Durable.sync(Files.createDirectories(folder));
             Durable.sync(Objects.requireNonNull(folder.getParent()));
         }
     }
@@ -168,7 +168,7 @@ public final class Segments implements Closeable {
             if (offset <= firstOffset) {
                 return;
             }
-            Files.write(folder.resolve(KEPT_FROM + offset), new byte[0]);
+            Files.write(Files.createDirectories(folder).resolve(KEPT_FROM + offset), new byte[0]);
             Durable.sync(folder);
             Files.deleteIfExists(folder.resolve(KEPT_FROM + firstOffset));
             firstOffset = offset;

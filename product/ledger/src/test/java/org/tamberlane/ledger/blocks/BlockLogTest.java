@@ -68,6 +68,16 @@ class BlockLogTest {
     }
 
     @Test
+    void norDoesAMissingFolderWithNoFileOpen() throws Exception {
+        var segments = new Segments(folder.resolve("gone"), Segments.HISTORY);
+        Files.delete(folder.resolve("gone"));
+
+        segments.sync();
+
+        assertThat(folder.resolve("gone")).isDirectory();
+    }
+
+    @Test
     void filesThatAnEarlierReleaseNamedInItsLocalesDigitsOpen() throws Exception {
         for (Path file : files("source")) {
             var name = new StringBuilder();
