@@ -195,6 +195,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-32-bad-sector-in-spool](bug-32-bad-sector-in-spool.md) | One bad sector held back a whole spool file |
 | [bug-33-overwritten-signing-key](bug-33-overwritten-signing-key.md) | A fresh bidder served with an overwritten signing key |
 | [bug-34-closed-connections-wait](bug-34-closed-connections-wait.md) | Closed connections filled the bid port while wins waited |
+| [bug-35-wins-behind-refused-requests](bug-35-wins-behind-refused-requests.md) | Wins behind a refused request were never read |
 | [bug-36-throttle-lets-go](bug-36-throttle-lets-go.md) | The throttle let go under heavy overload |
 | [bug-37-repeats-fill-the-spool](bug-37-repeats-fill-the-spool.md) | Retries filled a large spool |
 | [bug-38-spool-past-the-horizon](bug-38-spool-past-the-horizon.md) | A spool past the horizon drained slowly |
@@ -202,6 +203,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-46-addresses-codes-and-ids](bug-46-addresses-codes-and-ids.md) | Copies and odd addresses of a site, private page codes, and ids such as `7.0` passed blocks |
 | [bug-47-insecure-markup](bug-47-insecure-markup.md) | Markup that loads over HTTP bid on `secure: 1` |
 | [bug-48-floors-acat-and-sizes](bug-48-floors-acat-and-sizes.md) | A bid under an `ext` floor, a category outside `acat`, and a second size passed over |
+| [bug-49-early-eviction](bug-49-early-eviction.md) | A bidder gave 503 with 5 MB held |
 | [bug-51-empty-and-cut-reports](bug-51-empty-and-cut-reports.md) | Commands exited 0 with an empty report, or a table cut short |
 | [bug-52-false-tally](bug-52-false-tally.md) | Racing imports both claimed to have created the same campaigns |
 | [bug-53-after-loss-flag](bug-53-after-loss-flag.md) | A late win after a final loss lacked `after_loss` |
@@ -228,21 +230,30 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-74-secrets-left-readable](bug-74-secrets-left-readable.md) | nginx logged exchanges' keys, and an upgraded data folder stayed open |
 | [bug-75-pre-vote-livelock](bug-75-pre-vote-livelock.md) | Pre-votes livelocked when the main region was lost |
 | [bug-76-edits-strand-bidder](bug-76-edits-strand-bidder.md) | With the main region lost, edits kept every broker from taking bidders |
+| [bug-79-slow-refusals](bug-79-slow-refusals.md) | Some edits without a majority took 10 s to be refused |
 | [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
 | [bug-86-many-shards-drain](bug-86-many-shards-drain.md) | A ledger node with many shards overran its drain |
 | [bug-87-steps-that-fail](bug-87-steps-that-fail.md) | `config check` passed hosts that could not run, a broker with too many shards never stopped, and a change of authority hung |
+| [bug-all-leaders-rest](bug-all-leaders-rest.md) | Two brief disk stalls left a healthy majority with no leader for 10 s |
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
+| [bug-cut-sender-waits-at-closed-window](bug-cut-sender-waits-at-closed-window.md) | A client that was cut while its window was closed waited two minutes |
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
+| [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
+| [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
+| [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
+| [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
+| [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
 | [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
+| [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
 | [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |
