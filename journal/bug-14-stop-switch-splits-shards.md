@@ -17,4 +17,4 @@ A deadline on stops was dropped, since a second try would leave a gap between tw
 **Test.** `StopSwitchTest` and `OrderedEditsTest`.
 
 **Cost.** Format 6. A start takes two commits in a row with one shard and three with more, where it took one. A stop takes one, and a second if the shards differ.
-A shard that stops itself after a failed command now stops them all. Shards that are apart at the upgrade all stop. Until then they can still part, and reads say so.
+A shard that stops itself after a failed command then stopped them all, which [a later fix](bug-failed-command-stops-fleet.md) undid. Shards that are apart at the upgrade all stop. Until then they can still part, and reads say so.
