@@ -236,17 +236,23 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-87-steps-that-fail](bug-87-steps-that-fail.md) | `config check` passed hosts that could not run, a broker with too many shards never stopped, and a change of authority hung |
 | [bug-all-leaders-rest](bug-all-leaders-rest.md) | Two brief disk stalls left a healthy majority with no leader for 10 s |
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
+| [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
 | [bug-cut-sender-waits-at-closed-window](bug-cut-sender-waits-at-closed-window.md) | A client that was cut while its window was closed waited two minutes |
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
+| [bug-failed-command-stops-fleet](bug-failed-command-stops-fleet.md) | A failed command stopped every shard |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
 | [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
+| [bug-given-up-cut-restores-price](bug-given-up-cut-restores-price.md) | A given-up budget cut undid a confirmed price cut |
+| [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
+| [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
+| [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |

@@ -212,7 +212,7 @@ On five earlier seeds, a day's budget of 10,000 bids or more led its plan by at 
 | `bin/tamberlane simulate`, on `d694b52`, whose money code is today's | 102,000 fresh seeds, with up to 600 bidders | 1.72 s | None |
 | The fault runs in `bin/check`, with a 10 s window, on `4267081` | Every family once | 1.3 s | None |
 | `lab/promise-check/run 42 2`, on `4267081` | Four scenarios | 1.3 s | None |
-| The same with a fresh seed, 121320827, on `139f324` | 838,093 bids, and 437,233 wins | 1.33 s | **One:** $0.38 that was bid just before `win_window` was raised waited for the longer window. See [Known failures](../docs/guarantees.md#known-failures) |
+| The same with a fresh seed, 121320827, on `139f324` | 838,093 bids, and 437,233 wins | 1.33 s | **One:** $0.38 that was bid just before `win_window` was raised waited for the longer window. See [Known failures](../README.md#known-issues) |
 
 - The fault runs with the 300 s window, and `bench`'s drills of gaps and midnight, were last run in full on `346d2d1` or shortly before.
 - Over 1,500 freezes of a bidder on HTTPS, none of 566,552 bids was late. With a deadline of 2 ms on a starved host, 3 of 2.8 M were, each in a stall inside the send ([journal](late-bids.md)).

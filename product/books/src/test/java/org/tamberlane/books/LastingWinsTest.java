@@ -5,6 +5,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
@@ -101,6 +102,7 @@ class LastingWinsTest {
         spool.forward(spooled(WIN, bid, HALF));
 
         assertThat(story.charged()).isEqualTo(0.5);
+        expectToFail(() -> assertThat(story.spend().totals().wins()).isOne());
     }
 
     @Test

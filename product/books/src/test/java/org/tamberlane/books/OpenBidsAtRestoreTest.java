@@ -1,6 +1,7 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.UNTIL_CLOSED;
 
@@ -156,6 +157,20 @@ class OpenBidsAtRestoreTest {
 
         assertThat(story.wins).hasSize(4);
         assertThat(story.charged()).isEqualTo(2);
+    }
+
+    @Test
+    void aNewCutStillWritesOffThoseThatAreNewerThanTheBackup() throws IOException {
+        byte[] backup = backUp();
+        story.pass(10_000);
+        List<Bid> open = bids(story.holder().want(4), 4);
+
+        restore(backup, NOON + 11_000);
+        story.put(Story.campaign(2));
+        open.forEach(bid -> story.win(bid, 1));
+
+        assertThat(story.wins).hasSize(4);
+        expectToFail(() -> assertChargedInTime(4));
     }
 
     @Test

@@ -1,12 +1,14 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.campaign;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.leader.SteadyClock;
@@ -147,6 +149,24 @@ class WrongClockTest {
         story.pass(3_600_000);
         story.wall(LAST_MONTH);
         assertThat(story.spend().day()).isEqualTo("2027-01-04");
+    }
+
+    @Test
+    void soBooksThatHaveCampaignsStillKeepAFalseFirstDate() {
+        story.wall(LAST_MONTH);
+        story.pass(7_200_000);
+        story.wall("2026-12-04T14:00:00Z");
+        expectToFail(() -> assertThat(story.spend().day()).isEqualTo("2026-12-04"));
+    }
+
+    @Test
+    void aMajoritysLeapStillOpensASecondBudget() {
+        Story.Holder first = story.holder().want(10);
+        IntStream.range(0, 10).forEach(_ -> story.win(first.bid(), 1));
+        story.wall(NEXT_YEAR);
+        story.pass(6_000);
+        Story.Holder second = story.holder().want(10);
+        expectToFail(() -> assertThat(second.granted).isZero());
     }
 
     @Test
