@@ -41,7 +41,7 @@ public final class NoticeSender<T> {
         final Notices message;
         final T item;
         final long sinceNanos;
-        final int underWayThen;
+        int underWayThen;
         String peer = "";
         long latestNanos;
         /** The place of its latest sending among all sendings. */
@@ -71,6 +71,7 @@ public final class NoticeSender<T> {
     private long nextId;
     private long sendings;
     private long latestAnsweredSending;
+    private long lastSendingOfOutage;
     private long answeredNanos;
 
     // As of the latest receipts.
@@ -109,6 +110,9 @@ public final class NoticeSender<T> {
         if (sent == null || sent.size() != message.receipts().size()) {
             return null;
         }
+        if (!isMoving(nowNanos)) {
+            lastSendingOfOutage = sendings;
+        }
         sentById.remove(message.batch());
         underWay -= sent.size();
         tookNanos = nowNanos - sent.firstNanos;
@@ -131,6 +135,11 @@ public final class NoticeSender<T> {
         }
         int ahead = 0;
         for (Sent<T> sent : sentById.values()) {
+            if (ahead < window.size() && isStranded(sent, nowNanos)) {
+                // It starts anew, or its receipt would seem to have taken the whole outage and keep the window shut.
+                sent.peer = "";
+                sent.underWayThen = ahead + sent.size();
+            }
             if (ahead < window.size() && (!sent.peer.equals(peer) || seemsLost(sent, nowNanos))) {
                 transmit(sent, peer, nowNanos);
             }
@@ -177,6 +186,11 @@ public final class NoticeSender<T> {
         sent.peer = peer;
         sent.latestNanos = nowNanos;
         outbox.send(peer, sent.message);
+    }
+
+    /** Whether it was last sent before an outage ended, and so long ago that no node is still waiting for it. */
+    private boolean isStranded(Sent<T> sent, long nowNanos) {
+        return sent.sending <= lastSendingOfOutage && nowNanos - sent.latestNanos >= LINGER_NANOS;
     }
 
     /** While earlier batches are still being answered, this one is only in a queue, which copies would lengthen. */

@@ -130,6 +130,19 @@ class SickDiskTest {
     }
 
     @Test
+    void aSpoolThatWasSentIntoADeadLinkDrainsThoughAnEarlierOneHadWidenedTheWindow() {
+        run(5, 400, each -> each);
+        ledgerAnswers = true;
+        run(5, 0, each -> each);
+        ledgerAnswers = false;
+        run(30, 100, each -> 100_000 + each);
+        ledgerAnswers = true;
+        run(10, 0, each -> each);
+
+        assertThat(onRecord.cardinality()).isEqualTo(arrived.cardinality());
+    }
+
+    @Test
     void theCopiesOfRecentWinsGoOnceTheyAreSpooledOrCommitted() {
         run(1, 10, each -> each);
         assertThat(disk.pages).isNotEmpty();
