@@ -37,8 +37,13 @@ def check() -> str:
         before = spooled()
         exchange.stop()
         eventually(lambda: spooled() == 0, 25, 1)
-        figure = f"the spool went from {before:.0f} to {spooled():.0f} bytes; the books: {exchange.check()}"
+        figure = f"the spool went from {before:.0f} to {spooled():.0f} bytes"
         require(spooled() == 0, figure)
+        # Wins still arrive, and those acknowledged during a download would look lost.
+        require(eventually(lambda: exchange.counts()["unanswered"] == 0, 60, 1), "the wins did not end")
+        books = exchange.check()
+        figure += f"; the books: {books}"
+        require(not any(name.startswith(("lost", "doubled", "error")) for name in books), figure)
         return figure
 
 
