@@ -259,6 +259,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
+| [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
 | [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
