@@ -22,3 +22,6 @@ The restore's wall time still names the epoch and starts the new ids, and is now
 
 A second tester, also a model, found a third use of a stamp from the future (`ops_restore_stretches_horizon`): the horizon was longer by the backup's age. A lost bid's notice now gets 410 a horizon after the restore.
 Its win stays in the live bitmap until its stamp has passed, so a spooled copy is still known as a repeat. `theirHorizonCountsFromTheRestoreHoweverOldTheBackup` failed first.
+
+**Open.** Seed 544 of `RESTORES`, one of 600, gives two bids one id after three restores. The simulator restores by its leader's clock alone, which may be the wrong one, where a node takes the median of three.
+A fast clock would push the ids ahead, and two later restores would then both count on from there. That is a guess from reading, and it was not tried on real processes.

@@ -60,6 +60,12 @@ class FailedSeedsTest {
         assertNoFailureBut("had no permit", Simulation.run(plan, 9, _ -> {}));
     }
 
+    @Test
+    void restoresOnAWrongClockFailOnlyAsIsKnown() {
+        var plan = new Simulation.Plan(Scenario.RESTORES, List.of(), 0);
+        assertNoFailureBut("two bids have the id", Simulation.run(plan, 544, _ -> {}));
+    }
+
     private static void assertNoFailureBut(String symptom, Simulation.Outcome outcome) {
         assertThat(Optional.ofNullable(outcome.failure()).stream())
                 .allMatch(failure -> failure.toString().contains(symptom));

@@ -88,7 +88,7 @@ final class RestoreScript extends Script implements Observer {
             String id = "campaign-" + campaignsMade++;
             operator.put(campaign(id, "3", "1000"));
             awaitBids(List.of(id), PATIENCE_MILLIS);
-            awaitBids(campaigns(), Math.max(0, restoredWaitUntilMillis - scheduler.millis()) + PATIENCE_MILLIS);
+            awaitBids(campaigns(), Math.max(restoredWaitUntilMillis - scheduler.millis(), PATIENCE_MILLIS));
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
                 backups.add(new Backup(
