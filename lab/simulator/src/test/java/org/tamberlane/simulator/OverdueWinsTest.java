@@ -117,6 +117,83 @@ class OverdueWinsTest {
     }
 
     @Test
+    void itIsChargedThoughItsBidderIsDownForNearlyAsLongAsItsMoneyMayWait() {
+        spoolTheWin(NOTICES);
+        run(ofSeconds(60));
+
+        bidder.crash();
+        run(ofSeconds(42));
+        bidder.start();
+        run(ofSeconds(30));
+
+        assertItIsChargedWithout(NOTICES);
+    }
+
+    @Test
+    void itIsChargedThoughNoBrokerLivedToPassItsClaimsOn() {
+        world.brokers().forEach(Node::crash);
+        spoolTheWin(NOTICES);
+        bidder.crash();
+        world.brokers().forEach(Node::start);
+        // Until 41 s after the cut.
+        run(ofSeconds(30));
+        assertThat(shard.books().state().closingDelayMillis()).isZero();
+        shard.store().capture();
+        world.network().removeFilter(NOTICES);
+        bidder.start();
+        run(ofSeconds(3));
+        assertThat(spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 0));
+
+        run(Duration.ofMillis(2_500));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    @Test
+    void itIsChargedThoughItsBiddersLinkAndThenItsBrokersAreSilentForNearlyALease() {
+        Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
+        Filter ledgerIsCut = (from, to, _) -> from instanceof LedgerNode != to instanceof LedgerNode;
+        // So that the win comes at the end of its window, and its period closes soonest after that.
+        setBudget(100);
+        run(ofSeconds(5));
+        do {
+            run(Duration.ofMillis(100));
+        } while (bidder.newestStampMillis(0) % 5_000 < 4_500);
+        won = bidder.bid(ID);
+        setBudget(0);
+        run(Duration.ofMillis(9_900));
+
+        world.network().addFilter(bidderIsCut);
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 0), _ -> {});
+        run(Duration.ofMillis(9_300));
+        world.network().removeFilter(bidderIsCut);
+        world.network().addFilter(ledgerIsCut);
+        run(Duration.ofMillis(9_300));
+        world.network().removeFilter(ledgerIsCut);
+        run(ofSeconds(5));
+        assertThat(spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 0));
+
+        run(ofSeconds(8));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    @Test
+    void theMoneyReturnsInTimeThoughElectionsStopLedgerTime() {
+        spoolTheWin(NOTICES);
+        run(ofSeconds(60));
+
+        bidder.crash();
+        for (int election = 0; election < 8; election++) {
+            Node leader = shard.leader().orElseThrow();
+            leader.crash();
+            run(ofSeconds(3));
+            leader.start();
+            run(ofSeconds(2));
+        }
+        run(ofSeconds(9));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    @Test
     void theMoneyReturnsOnceThatBidderIsDead() {
         assertTheMoneyReturnsAfter((from, _) -> from.equals(bidder));
     }
@@ -233,8 +310,9 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).as("only the waiting win's money").isEqualTo(DOLLAR);
 
         world.network().add(cut);
-        // Not worked out from the product's constants, which must not raise it. The promise is 10 s and then 30 s.
-        run(Duration.ofMillis(36_500));
+        // Not worked out from the product's constants, which must not raise it. The promise is 10 s, 30 s and the
+        // window.
+        run(Duration.ofMillis(45_500));
         assertThat(spend().heldNanoUsd()).isZero();
     }
 

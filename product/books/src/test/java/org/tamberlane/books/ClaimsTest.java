@@ -27,6 +27,7 @@ import org.tamberlane.escrow.message.Notice;
 /** Three bids are sent, and the budget is cut to nothing. The win of one waits at a bidder until its period has closed. */
 class ClaimsTest {
     private static final long TAKER = 7;
+    private static final long WINDOW_MILLIS = 300_000;
 
     private final Story story = new Story(3);
     private final Story.Holder holder = story.holder().want(3);
@@ -80,16 +81,67 @@ class ClaimsTest {
     void theMoneyReturnsOnceTheClaimsStop() throws IOException {
         claimFor(Story.UNTIL_CLOSED, claim);
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
-        story.pass(Terms.CLAIM_MILLIS + 6_000, holder);
+        story.pass(WINDOW_MILLIS + 34_000, holder);
+        assertThat(story.held()).isEqualTo(1);
+        story.pass(1_000, holder);
 
         assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void itReturnsSoonerIfLedgerTimeHasFallenBehind() {
+        claimFor(Story.UNTIL_CLOSED, claim);
+        story.apply(new Command.Step(story.books.state().timeline().ledgerMillis(), 1_000, true));
+        story.restart();
+        story.pass(WINDOW_MILLIS + 24_000, holder);
+
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aSilentBrokerKeepsAllItsMoneyForTheWinsThatWereTakenInTime() {
+        story.pass(WINDOW_MILLIS + 33_000);
+        story.restart();
+        win(other, new Custody(TAKER, stampMillis(), true));
+        win(waiting, inTime);
+        assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
+        assertThat(story.held()).isEqualTo(2);
+
+        story.pass(2_000);
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aBrokerThatFallsSilentAfterTheCutKeepsItNoLonger() {
+        story.pass(WINDOW_MILLIS, holder);
+        story.restart();
+        story.pass(34_000);
+        assertThat(story.held()).isEqualTo(3);
+
+        story.pass(1_000);
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aSilenceKeepsNothingForAWinWhoseMoneyHadLapsed() {
+        story.put(Story.campaign(5));
+        Story.Holder second = story.holder().want(2);
+        Bid old = second.bid();
+        story.pass(Story.UNTIL_CLOSED, second);
+        Bid young = second.bid();
+        story.put(Story.campaign(0));
+        story.pass(20_000);
+        win(old, new Custody(TAKER, old.stampMillis(), true));
+        win(young, new Custody(TAKER, young.stampMillis(), true));
+
+        assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
     }
 
     @Test
     void itReturnsThoughALongerWindowLetsNoPeriodClose() {
         claimUntilClosingPauses(claim);
         assertThat(story.held()).isEqualTo(1);
-        story.pass(Terms.CLAIM_MILLIS + 7_000, holder);
+        story.pass(WINDOW_MILLIS + 35_000, holder);
 
         assertThat(story.held()).isZero();
     }

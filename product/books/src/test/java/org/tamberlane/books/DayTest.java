@@ -73,7 +73,7 @@ class DayTest {
         assertThat(story.holder().want(10).granted).isZero();
 
         story.wall("2027-01-05T08:00:00Z");
-        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.pass(Story.UNTIL_RETURNED);
         assertThat(story.holder().want(10).granted).isEqualTo(10);
     }
 

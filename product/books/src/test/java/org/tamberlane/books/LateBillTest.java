@@ -52,7 +52,7 @@ class LateBillTest {
         assertThat(story.book().isSpentByWriteOffs()).isTrue();
         story.put(Story.campaign(5));
 
-        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.pass(Story.UNTIL_RETURNED);
         story.wall("2027-01-05T00:00:00Z");
         story.pass(10_000);
         assertThat(story.holder().want(5).granted).isEqualTo(5);
@@ -75,7 +75,7 @@ class LateBillTest {
     void aLateWinIsStillChargedFromMoneyThatWriteOffsKeepFromGrants() {
         writeOffOneDollar();
         Bid bid = story.holder().want(1).bid();
-        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.pass(Story.UNTIL_RETURNED + 1_000);
         assertThat(story.holder().want(5).granted).isEqualTo(4);
 
         story.win(bid, 1);
@@ -118,6 +118,6 @@ class LateBillTest {
         holder.want(6);
         story.win(bid, 1);
         assertThat(story.spend().totals().afterLossNanoUsd()).isEqualTo(DOLLAR);
-        story.pass(Story.UNTIL_CLOSED + 10_000);
+        story.pass(Story.UNTIL_RETURNED + 1_000);
     }
 }

@@ -2,7 +2,6 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
-import static org.tamberlane.books.Story.UNTIL_CLOSED;
 import static org.tamberlane.books.Story.campaign;
 
 import java.util.List;
@@ -73,10 +72,9 @@ class LeaseTest {
         assertThat(story.held()).isEqualTo(10);
 
         story.win(unreported, 1);
-        // Its bidders may have bid for 5 s after its last renewal, which is in the next period.
-        story.pass(UNTIL_CLOSED - 10_000);
+        story.pass(Story.UNTIL_RETURNED - 11_000);
         assertThat(story.held()).isEqualTo(9);
-        story.pass(5_000);
+        story.pass(2_000);
         assertThat(story.held()).isZero();
         assertThat(story.charged()).isEqualTo(1);
         assertThat(story.books.reports().leases()).isEmpty();

@@ -241,7 +241,8 @@ class OpenBidsAtRestoreTest {
         assertThat(story.holder().want(1).granted).isZero();
         story.win(spooled, 1);
         assertChargedInTime(1);
-        story.pass(6_000);
+        story.apply(new Command.Keep(new Claims(0, 7, stampMillis + 25_000, List.of(), new BitSet(), 0)));
+        story.pass(1_000);
         assertThat(story.holder().want(1).granted).isOne();
     }
 

@@ -54,6 +54,9 @@ final class Story {
     /** From a bid's permit to the latest closing of its period. */
     static final long UNTIL_CLOSED = 1_500 + 5_000 + 300_000 + 15_000;
 
+    /** From a broker's last renewal to the return of all that it held. */
+    static final long UNTIL_RETURNED = 300_000 + 35_000;
+
     final List<WinRow> wins = new ArrayList<>();
     final HistoryLog history = new MemoryHistoryLog();
     Books books = new Books(history);

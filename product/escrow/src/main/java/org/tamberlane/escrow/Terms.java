@@ -22,7 +22,7 @@ public final class Terms {
     /** A lease that goes this long without a renewal has expired for good. */
     public static final long LEASE_MILLIS = 10_000;
 
-    /** How long a bidder's claims stand after their stamp, which is time for it to restart and read its spool. */
+    /** The least that a bidder's claims stand after their stamp, which is time for it to restart and read its spool. */
     public static final long CLAIM_MILLIS = 30_000;
 
     private static final int BIDDER_LEASE_BITS = 22;

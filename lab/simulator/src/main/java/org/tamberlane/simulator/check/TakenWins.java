@@ -29,7 +29,7 @@ final class TakenWins {
     /** What a stamp is ahead of the ledger time at which it is given. */
     private static final long STAMP_LEAD_MILLIS = 1_500;
 
-    /** After a bidder was last heard, its claims have no longer than its money would: see {@link ReturnChecks}. */
+    /** After a bidder was last heard, its claims have no longer than its money would: this and the win window. */
     private static final long CLAIMABLE_MILLIS = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS;
 
     /** A slow write that began before the disk was mended may take 4 s. */
@@ -224,7 +224,8 @@ final class TakenWins {
 
     private void stillHeld(Copy copy) {
         if (couldBeCharged(copy.sent)) {
-            copy.claimableUntilMillis = newestStampMillis(copy.bidder, copy.sent.bid.shard()) + CLAIMABLE_MILLIS;
+            copy.claimableUntilMillis =
+                    newestStampMillis(copy.bidder, copy.sent.bid.shard()) + CLAIMABLE_MILLIS + copy.sent.windowMillis;
         }
     }
 

@@ -18,9 +18,17 @@ public sealed interface Command {
     /** An admin's command with any other key is applied once, however often it is logged. */
     long NO_KEY = 0;
 
-    /** Advances ledger time, unless another step has moved it from {@code fromMillis} first. */
-    record Step(long fromMillis, long byMillis) implements Command {
+    /**
+     * Advances ledger time, unless another step has moved it from {@code fromMillis} first.
+     *
+     * @param afterGap time has passed that no step covers, as in an election
+     */
+    record Step(long fromMillis, long byMillis, boolean afterGap) implements Command {
         public static final long LONGEST_MILLIS = 1_000;
+
+        public Step(long fromMillis, long byMillis) {
+            this(fromMillis, byMillis, false);
+        }
     }
 
     /**

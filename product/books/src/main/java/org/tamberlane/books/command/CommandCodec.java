@@ -77,8 +77,12 @@ public final class CommandCodec {
 
     private static void write(WireWriter out, Command command) {
         switch (command) {
-            case Command.Step step ->
+            case Command.Step step -> {
                 out.choice(Type.STEP).number(step.fromMillis()).number(step.byMillis());
+                if (out.has(Format.LONG_CLAIMS)) {
+                    out.flag(step.afterGap());
+                }
+            }
             case Command.WallTime time ->
                 out.choice(Type.WALL_TIME)
                         .text(time.replica())
@@ -146,7 +150,7 @@ public final class CommandCodec {
 
     private static Command read(WireReader in, int format) {
         return switch (in.choice(TYPES)) {
-            case STEP -> new Command.Step(in.amount(), in.amount());
+            case STEP -> new Command.Step(in.amount(), in.amount(), in.more() && in.flag());
             case WALL_TIME ->
                 new Command.WallTime(
                         in.text(),

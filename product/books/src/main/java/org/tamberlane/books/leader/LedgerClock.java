@@ -13,8 +13,10 @@ final class LedgerClock {
     /** A step that has not been applied by then may have been lost. */
     private static final long RETRY_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
+    private static final long NONE = -1;
+
     private long countedNanos;
-    private long proposedFromMillis = -1;
+    private long proposedFromMillis = NONE;
 
     LedgerClock(long nowNanos) {
         countedNanos = nowNanos;
@@ -28,7 +30,8 @@ final class LedgerClock {
             return null;
         }
         countedNanos += elapsedMillis * Terms.NANOS_PER_MILLI;
+        boolean afterGap = proposedFromMillis == NONE || elapsedMillis > Command.Step.LONGEST_MILLIS;
         proposedFromMillis = ledgerMillis;
-        return new Command.Step(ledgerMillis, Math.min(elapsedMillis, Command.Step.LONGEST_MILLIS));
+        return new Command.Step(ledgerMillis, Math.min(elapsedMillis, Command.Step.LONGEST_MILLIS), afterGap);
     }
 }

@@ -30,6 +30,7 @@ final class CampaignTable {
     private final List<CampaignBook> byNumber = new ArrayList<>();
     private final NavigableMap<String, CampaignBook> byId = new TreeMap<>();
     private final Timeline timeline;
+    private final SilentLeases silentLeases;
     private final History history;
     final Accounts accounts;
     final Calendar calendar;
@@ -47,6 +48,7 @@ final class CampaignTable {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
         this.timeline = timeline;
+        this.silentLeases = claimants.silent;
         this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist, this::moveHours);
     }
 
@@ -305,6 +307,7 @@ final class CampaignTable {
         }
         book.copyToSums();
         if (newGeneration) {
+            silentLeases.recalled(book.number(), before.generation());
             book.accounts.clone().forEach(accounts::recount);
         }
         calendar.schedule(book);

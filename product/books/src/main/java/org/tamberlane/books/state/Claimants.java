@@ -24,7 +24,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * The bidders that are behind with their wins, and what those have reserved. That money does not lapse when its period
- * closes, and only the wins that it was kept for may have it.
+ * closes, and only the wins that it was kept for may have it. A {@link SilentLeases silent lease} claims all that it has.
  */
 final class Claimants {
     /** Before {@link Format#UNCOUNTED_MEMORY}, as is the next. */
@@ -36,12 +36,17 @@ final class Claimants {
     /** How long past the horizon a claim may cover a win. Final losses must be remembered for as long. */
     private static final long PAST_HORIZON_MILLIS = 3_600_000;
 
+    private static final long SILENCE_REVIEW_MILLIS = 500;
+
     private static final class Claimant {
         /** Its claims have stood without a break since this period was the first open one. */
         final long sincePeriod;
 
         /** For each closing, by the period that follows those it closed, the stamp of the claims that stood then. */
         final NavigableMap<Long, Long> stampByClosing = new TreeMap<>();
+
+        /** The shortest that its wins may have. Zero before {@link Format#LONG_CLAIMS}. */
+        long windowMillis;
 
         Claims claims;
 
@@ -51,20 +56,22 @@ final class Claimants {
         }
     }
 
+    final SilentLeases silent;
     private final Map<Long, Claimant> byTaker = new LinkedHashMap<>();
     private final Timeline timeline;
 
     /** The sums of the standing claims, worked out when they are next asked for. */
     private @Nullable ToLongFunction<AccountId> sums;
 
-    Claimants(Timeline timeline) {
+    Claimants(Timeline timeline, SilentLeases silent) {
+        this.silent = silent;
         this.timeline = timeline;
     }
 
     /** Whether hearing these could change anything. */
     boolean isNews(Claims claims) {
         Claimant known = byTaker.get(claims.taker());
-        return !hasExpired(claims) && (known == null || claims.stampMillis() > known.claims.stampMillis());
+        return !hasExpired(claims, 0) && (known == null || claims.stampMillis() > known.claims.stampMillis());
     }
 
     void hear(Claims claims) {
@@ -77,8 +84,10 @@ final class Claimants {
             byTaker.remove(claims.taker());
         } else if (known != null) {
             known.claims = claims;
+            known.windowMillis = Math.min(known.windowMillis, timeline.shortestWindowMillis());
         } else if (timeline.format() >= Format.UNCOUNTED_MEMORY || byTaker.size() < MOST_CLAIMANTS) {
             var claimant = new Claimant(timeline.firstOpenPeriod(), claims);
+            claimant.windowMillis = timeline.format() >= Format.LONG_CLAIMS ? timeline.shortestWindowMillis() : 0;
             // What has closed ahead did so without these claims, and no win is taken under a stamp below zero.
             timeline.closedPeriods().endsOfRunsAhead().forEach(end -> claimant.stampByClosing.put(end, 0L));
             byTaker.put(claims.taker(), claimant);
@@ -86,13 +95,19 @@ final class Claimants {
     }
 
     boolean any() {
-        return !byTaker.isEmpty();
+        return !byTaker.isEmpty() || silent.any();
     }
 
-    void forgetExpired() {
-        if (byTaker.values().removeIf(claimant -> hasExpired(claimant.claims))) {
+    /** Follows a step of ledger time, and says whether money that was kept may be due back now. */
+    boolean forgetExpired(long stepMillis) {
+        boolean expired = byTaker.values().removeIf(claimant -> hasExpired(claimant.claims, claimant.windowMillis));
+        if (expired) {
             sums = null;
         }
+        // Each recalled account of a silent lease is due at a time of its own.
+        return silent.forgetExpired()
+                || (silent.any() && timeline.ledgerMillis() % SILENCE_REVIEW_MILLIS < stepMillis)
+                || (expired && timeline.format() >= Format.LONG_CLAIMS);
     }
 
     /** Notes that a run of periods, which ends before this one, is closing under the present claims. */
@@ -112,6 +127,9 @@ final class Claimants {
 
     /** How much of an account's money the standing claims ask for. */
     long claimedNanoUsd(AccountId account) {
+        if (silent.keeps(account)) {
+            return Long.MAX_VALUE;
+        }
         if (byTaker.isEmpty()) {
             return 0;
         }
@@ -161,8 +179,13 @@ final class Claimants {
         return nanoUsd;
     }
 
-    /** Whether this win, whose period has closed, was among the claims that stood at its closing. */
+    /** Whether this win's money was kept when its period closed, and has been since. */
     boolean cover(NoticeFields notice) {
+        return silent.cover(notice) || wasClaimed(notice);
+    }
+
+    /** Whether this win was among the claims that stood at its period's closing. */
+    private boolean wasClaimed(NoticeFields notice) {
         Claimant claimant = byTaker.get(notice.taker());
         long period = Timeline.periodOf(notice.stampMillis());
         if (claimant == null
@@ -176,11 +199,12 @@ final class Claimants {
 
     /** No win of an older stamp can be paid from held money. */
     long oldestStampMillis() {
-        return Math.max(oldestPeriod() * Timeline.PERIOD_MILLIS, timeline.oldestStampMillis() - PAST_HORIZON_MILLIS);
+        long oldestPeriod = Math.min(oldestClaimedPeriod(), silent.oldestPeriod());
+        return Math.max(oldestPeriod * Timeline.PERIOD_MILLIS, timeline.oldestStampMillis() - PAST_HORIZON_MILLIS);
     }
 
     /** The oldest period that is open, or whose wins a claim may cover. */
-    long oldestPeriod() {
+    long oldestClaimedPeriod() {
         long oldest = timeline.firstOpenPeriod();
         for (Claimant claimant : byTaker.values()) {
             oldest = Math.min(oldest, claimant.sincePeriod);
@@ -195,6 +219,9 @@ final class Claimants {
             item.list(
                     claimant.stampByClosing.entrySet(),
                     (pair, closing) -> pair.number(closing.getKey()).number(closing.getValue()));
+            if (timeline.format() >= Format.LONG_CLAIMS) {
+                item.number(claimant.windowMillis);
+            }
         });
     }
 
@@ -209,12 +236,17 @@ final class Claimants {
         for (int left = in.index(); left > 0; left--) {
             claimant.stampByClosing.put(in.amount(), in.amount());
         }
+        claimant.windowMillis = in.more() ? in.amount() : 0;
         return claimant;
     }
 
     /** So do claims under a stamp that this ledger never gave, which would otherwise stand until it did. */
-    private boolean hasExpired(Claims claims) {
-        return claims.stampMillis() <= timeline.ledgerMillis() - Terms.CLAIM_MILLIS
-                || claims.stampMillis() > timeline.stampMillis();
+    private boolean hasExpired(Claims claims, long windowMillis) {
+        long stampMillis = claims.stampMillis();
+        return stampMillis > timeline.stampMillis()
+                || (stampMillis <= timeline.ledgerMillis() - Terms.CLAIM_MILLIS
+                        && (windowMillis == 0
+                                || timeline.ledgerMillis()
+                                        >= timeline.returnDueMillis(stampMillis - Terms.PERMIT_MILLIS, windowMillis)));
     }
 }

@@ -26,6 +26,11 @@ record ClosedPeriods(long firstOpen, LongSortedSet ahead) {
         return LongArrayList.toList(ahead.longStream().map(period -> period + 1).filter(end -> !contains(end)));
     }
 
+    /** The period that follows them all. */
+    long end() {
+        return ahead.isEmpty() ? firstOpen : ahead.lastLong() + 1;
+    }
+
     private boolean contains(long period) {
         return period < firstOpen || ahead.contains(period);
     }

@@ -97,9 +97,12 @@ final class Leases {
     }
 
     /** Expires the leases that are overdue, and forgets those that have ended and settled. */
-    void expireOverdue() {
+    void expireOverdue(SilentLeases silent) {
         for (var each = byId.values().iterator(); each.hasNext(); ) {
             BrokerLease lease = each.next();
+            if (!lease.ended) {
+                silent.watch(lease);
+            }
             if (!lease.ended && timeline.ledgerMillis() - lease.renewedMillis >= Terms.LEASE_MILLIS) {
                 end(lease, true);
             }

@@ -60,6 +60,10 @@ final class PastWindows {
         past.removeIf(each -> each.hasPassed(nowMillis));
     }
 
+    long shortestMillis(long presentWindowMillis) {
+        return past.stream().mapToLong(Past::windowMillis).reduce(presentWindowMillis, Math::min);
+    }
+
     /** The oldest stamp whose window has not passed by this time. */
     long oldestOpenStampMillis(long nowMillis, long presentWindowMillis) {
         long oldest = Math.max(presentFromMillis, nowMillis - presentWindowMillis);

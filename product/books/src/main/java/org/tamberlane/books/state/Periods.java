@@ -65,8 +65,8 @@ final class Periods {
 
     /**
      * Money reported for a period that has closed lapses at once, or with the kept money if any claims stand. That is
-     * checked against the claims at each closing, and as each period begins, since none closes for a while after the
-     * window has grown.
+     * checked against the claims at each closing, when any expire, and as each period begins, since none closes for a
+     * while after the window has grown.
      */
     void closeDue(boolean reviewsClaims) {
         if (reviewsClaims) {
@@ -89,7 +89,9 @@ final class Periods {
 
     /** For how long the oldest claims have stood, if any money is being kept. */
     long keptForMillis() {
-        return keeping.isEmpty() ? 0 : (timeline.firstOpenPeriod() - claimants.oldestPeriod()) * Timeline.PERIOD_MILLIS;
+        return keeping.isEmpty()
+                ? 0
+                : (timeline.firstOpenPeriod() - claimants.oldestClaimedPeriod()) * Timeline.PERIOD_MILLIS;
     }
 
     /** Takes an account of a snapshot. */

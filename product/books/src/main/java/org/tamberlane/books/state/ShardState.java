@@ -69,7 +69,7 @@ public final class ShardState {
 
     public ShardState(HistoryLog historyLog) {
         history = new History(historyLog);
-        claimants = new Claimants(timeline);
+        claimants = new Claimants(timeline, new SilentLeases(timeline, this::generationOf));
         campaigns = new CampaignTable(timeline, history, claimants);
         edits = new CampaignEdits(timeline, campaigns);
         periods = new Periods(timeline, claimants, campaigns.accounts);
@@ -87,6 +87,9 @@ public final class ShardState {
     public Result apply(Command command, WinSink winLog) {
         return switch (command) {
             case Command.Step step -> {
+                if (step.afterGap() && timeline.format() >= Format.LONG_CLAIMS) {
+                    timeline.lastGapMillis = timeline.ledgerMillis();
+                }
                 if (step.fromMillis() == timeline.ledgerMillis()) {
                     long millis = Math.min(step.byMillis(), Command.Step.LONGEST_MILLIS);
                     timeline.wallClock.step(millis);
@@ -320,6 +323,11 @@ public final class ShardState {
         return outcomes.refusals();
     }
 
+    private int generationOf(int campaign) {
+        CampaignBook book = campaigns.get(campaign);
+        return book == null ? 0 : book.listing.generation();
+    }
+
     private void advance(long millis) {
         for (long outlasting : timeline.outlastingNext(millis)) {
             leases.all()
@@ -328,14 +336,15 @@ public final class ShardState {
         ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
         timeline.advance(millis, leases.watermarks);
-        leases.expireOverdue();
-        claimants.forgetExpired();
+        leases.expireOverdue(claimants.silent);
+        boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
         timeline.restoreWait.review(claimants);
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
         boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
-        periods.closeDue(periodBegan || !closings.isEmpty());
-        if (periodBegan || !closings.isEmpty()) {
+        boolean reviewsClaims = periodBegan || !closings.isEmpty() || claimsMayHaveEnded;
+        periods.closeDue(reviewsClaims);
+        if (reviewsClaims) {
             kept.closeDue();
         }
         outcomes.forgetOld();
@@ -389,6 +398,7 @@ public final class ShardState {
         if (timeline.format() >= Format.RESTORE_WAITS) {
             timeline.restoreWait.begin(campaigns.all(), leases.nextId());
             leases.releaseAll();
+            claimants.silent.clear();
             kept.releaseAll();
         } else {
             advance(restoreMillis - backupMillis);

@@ -52,6 +52,9 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.RESTORE_WAITS) {
             header.record(state.timeline.restoreWait, (out, part) -> part.write(out));
         }
+        if (state.timeline.format() >= Format.LONG_CLAIMS) {
+            header.number(state.timeline.lastGapMillis).record(state.claimants.silent, (out, part) -> part.write(out));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -113,6 +116,10 @@ public final class SnapshotLayout {
         }
         if (state.timeline.format() >= Format.RESTORE_WAITS) {
             header.recordInto(state.timeline.restoreWait::read);
+        }
+        if (state.timeline.format() >= Format.LONG_CLAIMS) {
+            state.timeline.lastGapMillis = header.amount();
+            header.recordInto(state.claimants.silent::read);
         }
         return state;
     }

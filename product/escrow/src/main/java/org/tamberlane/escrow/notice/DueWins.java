@@ -13,10 +13,14 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NoticeCursor;
 import org.tamberlane.escrow.wire.PackedNotices;
 
-/** One count, by taker, of the uncommitted wins whose period can close while claims under a stamp stand. */
+/**
+ * One count, by taker, of the uncommitted wins whose period can close while claims under a stamp stand. From {@link
+ * Format#LONG_CLAIMS} on that is all of them, since claims outlast a window.
+ */
 final class DueWins {
     /** For wins that have been in no count yet. */
     static final long UNCOUNTED = -1;
@@ -40,10 +44,15 @@ final class DueWins {
 
     DueWins(long stampMillis, LedgerTerms terms) {
         openFromMillis = terms.openFromMillis();
-        // After the window has changed, any of these may be the latest.
-        long closesSoonMillis = Math.max(stampMillis - terms.winWindowMillis(), openFromMillis + CLOSING_MARGIN_MILLIS);
         dueMillis =
-                Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS);
+                terms.format() >= Format.LONG_CLAIMS ? Long.MAX_VALUE : dueWhileShortClaimsStand(stampMillis, terms);
+    }
+
+    private static long dueWhileShortClaimsStand(long stampMillis, LedgerTerms terms) {
+        // After the window has changed, any of these may be the latest.
+        long closesSoonMillis =
+                Math.max(stampMillis - terms.winWindowMillis(), terms.openFromMillis() + CLOSING_MARGIN_MILLIS);
+        return Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS);
     }
 
     /**

@@ -118,6 +118,9 @@ public final class Format {
     /** Money that is granted after midnight, in a new generation, needs no room in the day before. */
     public static final int FRESH_DAYS = 6;
 
+    /** A lost bidder's claims, and a silent broker's money, are kept for as long as the promise of their return allows. */
+    public static final int LONG_CLAIMS = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 

@@ -36,6 +36,7 @@ class ClaimSenderTest {
     private boolean diskWorks = true;
     private long nowNanos;
     private long closingBeforeMillis;
+    private int format = Format.NEWEST;
 
     @Test
     void overdueWinsAreClaimedUntilTheyCommitAndRepeatsCountOnce() {
@@ -54,7 +55,16 @@ class ClaimSenderTest {
     }
 
     @Test
-    void aWinIsClaimedOnlyOnceItIsNearlyDueAndNeverIfItsMoneyHasLapsed() {
+    void anOverdueWinIsClaimedAtOnceUnlessItsMoneyHasLapsed() {
+        take(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)));
+        tickAt(1_000);
+
+        assertThat(sent.getLast().largest()).extracting(Claim::nanoUsd).containsExactly(105L);
+    }
+
+    @Test
+    void atFormat5AWinIsClaimedOnlyOnceItIsNearlyDue() {
+        format = 5;
         take(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)));
         tickAt(200_000);
         assertThat(sent).isEmpty();
@@ -68,7 +78,8 @@ class ClaimSenderTest {
     }
 
     @Test
-    void aWinIsClaimedWhenManyPeriodsAreAboutToCloseAtOnce() {
+    void atFormat5AWinIsClaimedWhenManyPeriodsAreAboutToCloseAtOnce() {
+        format = 5;
         take(List.of(win(1, 5, 900_000)));
         tickAt(1_000);
         assertThat(sent).isEmpty();
@@ -154,8 +165,7 @@ class ClaimSenderTest {
     private void tickAt(long millis) {
         long stampMillis = 1_000_000 + millis;
         nowNanos = millis * Terms.NANOS_PER_MILLI;
-        var terms =
-                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of());
+        var terms = new LedgerTerms(format, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of());
         committer.tick("broker", stampMillis, terms, nowNanos);
         committer.sendClaims("broker", stampMillis, nowNanos);
         if (diskWorks) {

@@ -1,0 +1,149 @@
+package org.tamberlane.books.state;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.IntUnaryOperator;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * The leases whose brokers can't be heard, and so can't pass claims on. Any of their bids may have a win that waits, so
+ * none of their money lapses until it is {@link Timeline#returnDueMillis due back}.
+ */
+final class SilentLeases {
+    /** Less than is left of a period's grace after a bidder's link has been silent for a lease. */
+    private static final long SILENCE_MILLIS = 3_000;
+
+    /** For the wins to commit once their broker is heard again. */
+    private static final long CATCH_UP_MILLIS = 10_000;
+
+    private static final long FOR_GOOD = Long.MAX_VALUE;
+
+    /**
+     * @param sincePeriod no period from this one on had closed when it began
+     * @param heardMillis from when the money's return is timed
+     * @param caughtUpMillis when it ends before that
+     */
+    private record Silence(long sincePeriod, long windowMillis, long heardMillis, long caughtUpMillis) {}
+
+    private final Long2ObjectLinkedOpenHashMap<Silence> byLease = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** When each generation ended whose money is not yet due back. Oldest first. */
+    private final Long2LongLinkedOpenHashMap recalledMillis = new Long2LongLinkedOpenHashMap();
+
+    private final Timeline timeline;
+    private final IntUnaryOperator generationOfCampaign;
+
+    SilentLeases(Timeline timeline, IntUnaryOperator generationOfCampaign) {
+        this.timeline = timeline;
+        this.generationOfCampaign = generationOfCampaign;
+    }
+
+    /** Takes each lease that has not ended, at each step of ledger time. */
+    void watch(BrokerLease lease) {
+        long silentMillis = timeline.ledgerMillis() - lease.renewedMillis;
+        if (silentMillis < SILENCE_MILLIS || timeline.format() < Format.LONG_CLAIMS) {
+            return;
+        }
+        Silence known = byLease.get(lease.id());
+        boolean expires = silentMillis >= Terms.LEASE_MILLIS;
+        byLease.put(
+                lease.id(),
+                new Silence(
+                        known == null ? timeline.closedPeriods().end() : known.sincePeriod,
+                        known == null ? timeline.shortestWindowMillis() : known.windowMillis,
+                        // Or a broker that keeps falling silent would keep its money for ever.
+                        known == null || expires ? lease.renewedMillis : known.heardMillis,
+                        expires ? FOR_GOOD : timeline.ledgerMillis() + CATCH_UP_MILLIS));
+    }
+
+    /** A generation's bids end with it, so its money waits no longer for a broker that falls silent afterwards. */
+    void recalled(int campaign, int generation) {
+        if (timeline.format() >= Format.LONG_CLAIMS) {
+            recalledMillis.putAndMoveToLast(key(campaign, generation), timeline.ledgerMillis());
+        }
+    }
+
+    /** Says whether any silence has ended. */
+    boolean forgetExpired() {
+        while (!recalledMillis.isEmpty()
+                && isDue(
+                        recalledMillis.get(recalledMillis.firstLongKey()),
+                        timeline.settings().winWindowMillis())) {
+            recalledMillis.removeFirstLong();
+        }
+        return byLease.values()
+                .removeIf(each ->
+                        timeline.ledgerMillis() >= each.caughtUpMillis || isDue(each.heardMillis, each.windowMillis));
+    }
+
+    void clear() {
+        byLease.clear();
+    }
+
+    boolean any() {
+        return !byLease.isEmpty();
+    }
+
+    boolean keeps(AccountId account) {
+        Silence silence = byLease.get(account.brokerLease());
+        if (silence == null) {
+            return false;
+        }
+        long key = key(account.campaign(), account.generation());
+        return recalledMillis.containsKey(key)
+                ? !isDue(recalledMillis.get(key), silence.windowMillis)
+                : generationOfCampaign.applyAsInt(account.campaign()) == account.generation();
+    }
+
+    /** Whether this notice was taken in time, and a silence has kept its money since its period closed. */
+    boolean cover(NoticeFields notice) {
+        Silence silence = byLease.get(notice.brokerLease());
+        return silence != null
+                && Timeline.periodOf(notice.stampMillis()) >= silence.sincePeriod
+                && notice.takenStampMillis() - notice.stampMillis() <= silence.windowMillis + Timeline.GRACE_MILLIS
+                && keeps(new AccountId(notice.brokerLease(), notice.campaign(), notice.generation()));
+    }
+
+    /** The oldest period that is open, or whose wins a silence may cover. */
+    long oldestPeriod() {
+        long oldest = timeline.firstOpenPeriod();
+        for (Silence silence : byLease.values()) {
+            oldest = Math.min(oldest, silence.sincePeriod);
+        }
+        return oldest;
+    }
+
+    void write(WireWriter out) {
+        out.records(byLease.long2ObjectEntrySet(), (item, each) -> {
+            Silence silence = each.getValue();
+            item.number(each.getLongKey()).number(silence.sincePeriod).number(silence.windowMillis);
+            item.number(silence.heardMillis).number(silence.caughtUpMillis);
+        });
+        out.list(
+                recalledMillis.long2LongEntrySet(),
+                (pair, each) -> pair.number(each.getLongKey()).number(each.getLongValue()));
+    }
+
+    void read(WireReader in) {
+        for (int left = in.index(); left > 0; left--) {
+            in.recordInto(item -> byLease.put(
+                    item.amount(), new Silence(item.amount(), item.amount(), item.amount(), item.number())));
+        }
+        for (int left = in.index(); left > 0; left--) {
+            recalledMillis.put(in.number(), in.amount());
+        }
+    }
+
+    private boolean isDue(long heardMillis, long windowMillis) {
+        return timeline.ledgerMillis() >= timeline.returnDueMillis(heardMillis, windowMillis);
+    }
+
+    private static long key(int campaign, int generation) {
+        return (long) generation << Integer.SIZE | campaign;
+    }
+}
