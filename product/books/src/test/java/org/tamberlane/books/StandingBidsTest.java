@@ -84,10 +84,20 @@ class StandingBidsTest {
         assertThat(standingBids()).isEqualTo(64);
     }
 
+    @Test
+    void aNewLeaderPassesOnTheLastCountWhileADeadBrokerHoldsUpItsOwn() {
+        story.put(Story.campaign(40_000));
+        pace(2_000, 100);
+        story.holder();
+        pacer = new DemandPacer();
+        pace(100, 50);
+        assertThat(pacer.bidders()).isEqualTo(100);
+    }
+
     /** Returns the standing bids that were set meanwhile. */
     private List<Integer> pace(long millis, int bidders) {
         var renewal = new Renewal(
-                0, broker.lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders, false);
+                0, broker.lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders, false, counted);
         List<Integer> changes = new ArrayList<>();
         for (long left = millis; left > 0; left -= 100) {
             story.pass(100, broker);

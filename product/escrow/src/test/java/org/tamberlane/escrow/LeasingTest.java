@@ -112,6 +112,17 @@ class LeasingTest {
     }
 
     @Test
+    void aRestartedBrokerLendsStandingMoneyUnderALeaderThatHasNotCountedTheFleet() {
+        rig.fleetBidders = 4;
+        rig.listStanding(0, new Standing(1, 0, 4 * 256));
+        rig.run(1_000);
+        rig.fleetBidders = 0;
+        rig.startBrokers();
+        rig.run(5_000);
+        assertThat(IntStream.range(0, 300).filter(_ -> rig.bid())).hasSize(256);
+    }
+
+    @Test
     void aGrantInAGenerationThatTheBidderNeverSawGoesBack() {
         rig.lost = hop -> !hop.withLedger() && hop.message() instanceof Message.Reply;
         rig.list(2, true);
@@ -218,7 +229,8 @@ class LeasingTest {
                     List.of(),
                     renewal.key(),
                     renewal.bidders(),
-                    true);
+                    true,
+                    0);
             rig.brokers.get(hop.broker()).fromBidder("bidder", copy, rig.nowNanos);
             return true;
         };

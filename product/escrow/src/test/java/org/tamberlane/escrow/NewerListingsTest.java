@@ -52,7 +52,8 @@ class NewerListingsTest {
                 List.of(new Report(campaign, generation, 0, 0, Rig.BID, false, 0)),
                 last.key(),
                 last.bidders(),
-                true);
+                true,
+                0);
         List<Message> answers = new ArrayList<>();
         rig.lost = hop -> hop.withLedger() || answers.add(hop.message());
 

@@ -44,6 +44,9 @@ final class Rig implements Wallet.Listener {
     long term = 1;
     long epoch;
 
+    /** What the ledger says of the fleet's size. */
+    int fleetBidders;
+
     record Hop(String broker, boolean withLedger, Message message) {}
 
     private Feed<Listing> listings = new Feed<>();
@@ -132,8 +135,11 @@ final class Rig implements Wallet.Listener {
     }
 
     void listStanding(int campaign, int bids) {
-        listings.add(new Listing(
-                listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, new Standing(bids, 0, 0)));
+        listStanding(campaign, new Standing(bids, 0, 0));
+    }
+
+    void listStanding(int campaign, Standing standing) {
+        listings.add(new Listing(listings.lastSequence() + 1, campaign, 1, 0, true, REVISION, BID, false, 0, standing));
     }
 
     void run(long millis) {
@@ -217,16 +223,17 @@ final class Rig implements Wallet.Listener {
                     lease.hasEnded()
                             ? new Message.Ended(0, renewal.lease())
                             : new Message.Reply(
-                                    0,
-                                    renewal.lease(),
-                                    renewal.sequence(),
-                                    permit,
-                                    false,
-                                    Stops.NONE,
-                                    granted,
-                                    page,
-                                    more,
-                                    new LedgerTerms(Format.RECORDS, 0, 0, 0, epoch, 0, 0, List.of())));
+                                            0,
+                                            renewal.lease(),
+                                            renewal.sequence(),
+                                            permit,
+                                            false,
+                                            Stops.NONE,
+                                            granted,
+                                            page,
+                                            more,
+                                            new LedgerTerms(Format.RECORDS, 0, 0, 0, epoch, 0, 0, List.of()))
+                                    .inFleetOf(fleetBidders));
         }
     }
 

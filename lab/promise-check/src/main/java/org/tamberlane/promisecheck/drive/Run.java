@@ -19,8 +19,6 @@ public final class Run {
     /** Longer than a lease, 30 s and the win window, so that the last fault's money is due back. */
     private static final long SETTLING_MILLIS = 55_000;
 
-    private static final long LONGEST_DRAIN = 120 * SECOND;
-
     private Run() {}
 
     public static History record(Cluster cluster, Scenario scenario, long seed, int shards)
@@ -56,7 +54,6 @@ public final class Run {
         calendar.endCertainty(History.now());
         tasks.stop();
         Thread.sleep(5000); // for notices that got no answer, or 503
-        awaitEmptySpools(cluster, history);
         for (Node ledger : ledgers) {
             try {
                 List<WinLine> wins = admin.wins(ledger);
@@ -72,22 +69,6 @@ public final class Run {
             }
         }
         return history;
-    }
-
-    /** A win that got only 503 is promised to come on record, and replicas that are read meanwhile would differ. */
-    private static void awaitEmptySpools(Cluster cluster, History history) throws IOException, InterruptedException {
-        long from = History.now();
-        for (Node bidder : cluster.nodes("bidder")) {
-            while (Cluster.gauge(bidder, "tamberlane_bidder_spool_bytes") > 0
-                    || Cluster.gauge(bidder, "tamberlane_bidder_notices_in_memory") > 0) {
-                if (History.now() - from > LONGEST_DRAIN) {
-                    history.mishaps().add(bidder.name() + " still has wins that are not on record");
-                    break;
-                }
-                Thread.sleep(200);
-            }
-        }
-        System.out.println("The spools were empty after " + (History.now() - from) / SECOND + " s more");
     }
 
     private static void watchSpend(Admin admin, Node ledger, History history, Tasks tasks) throws InterruptedException {

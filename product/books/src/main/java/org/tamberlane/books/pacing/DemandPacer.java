@@ -85,7 +85,7 @@ public final class DemandPacer implements Pacer {
 
     @Override
     public List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal) {
-        fleet.hear(lease, renewal.bidders());
+        fleet.hear(lease, renewal);
         var shares = sharesByLease.remove(lease.id());
         List<Allotment> allotments = shares == null ? new ArrayList<>() : new ArrayList<>(shares.values());
         for (Report report : renewal.reports()) {
@@ -117,7 +117,7 @@ public final class DemandPacer implements Pacer {
 
     @Override
     public int bidders() {
-        return fleet.bidders();
+        return fleet.lastKnownBidders();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tamberlane.books.pacing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.Message.Renewal;
 
 /** About how many bidders there are. It follows the brokers' count only when that has settled more than a fifth away. */
 final class FleetSize {
@@ -11,12 +12,14 @@ final class FleetSize {
 
     private final Long2IntOpenHashMap biddersByLease = new Long2IntOpenHashMap();
     private int bidders;
+    private int earlierBidders;
     private boolean counted;
     private int settling;
     private long settlingSinceMillis;
 
-    void hear(BrokerLease lease, int itsBidders) {
-        biddersByLease.put(lease.id(), itsBidders);
+    void hear(BrokerLease lease, Renewal renewal) {
+        biddersByLease.put(lease.id(), renewal.bidders());
+        earlierBidders = earlierBidders > 0 ? earlierBidders : renewal.fleetBidders();
     }
 
     void recount(ShardState state) {
@@ -42,6 +45,11 @@ final class FleetSize {
     /** Zero until every broker has been heard. */
     int bidders() {
         return bidders;
+    }
+
+    /** For replies. The count waits for dead brokers' leases to end, and a broker that starts meanwhile needs the last one. */
+    int lastKnownBidders() {
+        return bidders > 0 ? bidders : earlierBidders;
     }
 
     boolean isCounted() {

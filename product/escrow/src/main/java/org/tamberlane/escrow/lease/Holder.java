@@ -155,7 +155,8 @@ public abstract class Holder<A extends HeldAccount> {
                 changed,
                 key,
                 bidders,
-                wantsStanding);
+                wantsStanding,
+                fleetBidders);
     }
 
     /**
@@ -179,10 +180,7 @@ public abstract class Holder<A extends HeldAccount> {
             }
         }
         reports.acknowledge(lastReply, this::removeIfSettled);
-        if (reply.bidders() > 0 && reply.bidders() != fleetBidders) {
-            fleetBidders = reply.bidders();
-            restoodCampaigns = 0;
-        }
+        hearOfFleet(reply.bidders());
         long lastPaged = lastPagedListing();
         for (Listing listing : reply.listings()) {
             if (listing.sequence() > lastPaged) {
@@ -240,6 +238,14 @@ public abstract class Holder<A extends HeldAccount> {
             if (listing != null) {
                 list(listing, nowNanos);
             }
+        }
+    }
+
+    /** Zero says nothing. */
+    protected final void hearOfFleet(int bidders) {
+        if (bidders > 0 && bidders != fleetBidders) {
+            fleetBidders = bidders;
+            restoodCampaigns = 0;
         }
     }
 

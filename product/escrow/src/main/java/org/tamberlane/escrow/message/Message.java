@@ -52,6 +52,7 @@ public sealed interface Message {
      * @param key the nonce that opened the lease, which shows that the sender is its holder
      * @param bidders how many a broker lends to
      * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
+     * @param fleetBidders the size of the fleet as the holder last heard it, or zero, for a grantor that has heard none
      */
     record Renewal(
             int shard,
@@ -64,7 +65,8 @@ public sealed interface Message {
             List<Report> reports,
             long key,
             int bidders,
-            boolean wantsStanding)
+            boolean wantsStanding,
+            int fleetBidders)
             implements Message {
         /** Fits no lease. */
         public static final long NO_KEY = 0;
@@ -79,7 +81,7 @@ public sealed interface Message {
                 long listingsSeen,
                 boolean closing,
                 List<Report> reports) {
-            this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports, NO_KEY, 0, false);
+            this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports, NO_KEY, 0, false, 0);
         }
 
         /** A broker's. */
@@ -105,7 +107,8 @@ public sealed interface Message {
                     reports,
                     key,
                     bidders,
-                    false);
+                    false,
+                    0);
         }
 
         public boolean hasKey(long leaseKey) {

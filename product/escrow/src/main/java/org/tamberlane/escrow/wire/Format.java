@@ -106,6 +106,9 @@ public final class Format {
     /** Bidders tell brokers their signing keys' fingerprints, and a new one compares its own. */
     public static final int SHARED_FINGERPRINTS = 6;
 
+    /** A renewal says how large its sender last heard that the fleet was. */
+    public static final int REMEMBERED_FLEET = 6;
+
     /** The last wall time of a silent replica runs on with ledger time. */
     public static final int SILENT_CLOCKS_RUN = 6;
 

@@ -171,7 +171,8 @@ public final class Wire {
                         packed ? in.list(new ReportRun(format)::read) : in.records(Parts::readReport),
                         in.more() ? in.number() : Renewal.NO_KEY,
                         in.more() ? in.index() : 0,
-                        in.more() && in.flag());
+                        in.more() && in.flag(),
+                        in.more() ? in.index() : 0);
             case REPLY ->
                 new Reply(
                         shard,
@@ -223,7 +224,10 @@ public final class Wire {
             out.records(renewal.reports(), Parts::writeReport);
         }
         out.number(renewal.key()).number(renewal.bidders());
-        return out.has(Format.FLEET_STANDING) ? out.flag(renewal.wantsStanding()) : out;
+        if (out.has(Format.FLEET_STANDING)) {
+            out.flag(renewal.wantsStanding());
+        }
+        return out.has(Format.REMEMBERED_FLEET) ? out.number(renewal.fleetBidders()) : out;
     }
 
     private static WireWriter writeReply(WireWriter out, Reply reply) {

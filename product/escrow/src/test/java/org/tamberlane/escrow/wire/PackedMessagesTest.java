@@ -134,7 +134,7 @@ class PackedMessagesTest {
         }
         return List.of(
                 new Message.Notices(1, 2, drawMany(Notice.class, random)),
-                new Message.Renewal(1, 2, 3, 4, 5, false, Message.Renewal.NO_WATERMARK, reports, 7, 8, true));
+                new Message.Renewal(1, 2, 3, 4, 5, false, Message.Renewal.NO_WATERMARK, reports, 7, 8, true, 0));
     }
 
     private static <T> List<T> drawMany(Class<T> type, Random random) {
