@@ -15,4 +15,4 @@
 **The promise check's 63 missing wins.** One run of `spools` could not collect its flood's bids, and ended with 63 wins that had got only 503 not on record, and with replicas that differed.
 That abort leaves the ledger slowed, just after a partition past the horizon, and the check read the replicas in turn without looking at the spools. A lost win would be missing from all replicas alike,
 so the difference points to wins that were still arriving. It is not proved. That run's record was not at hand, and one run of the last release with the abort forced had empty spools and lost nothing.
-The check now waits for empty spools and fails if they stay, so it can tell the two apart. With that, seed 42 held on the fixed code.
+We first had the check wait two more minutes for empty spools. A reviewer saw that this would hide a crawl, so it reads the books after the same 60 s as before, and only names the spools that are not empty. That tells the two apart. Seed 42 held on the fixed code.

@@ -3,6 +3,7 @@ package org.tamberlane.audit.check;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.tamberlane.audit.admin.WinLine;
 import org.tamberlane.audit.summary.Tally;
 
@@ -10,10 +11,13 @@ import org.tamberlane.audit.summary.Tally;
 final class Corrections {
     private final Map<String, WinLine> correctableByBidId = new LinkedHashMap<>();
     private final Consumer<WinLine> wins;
+    private final Predicate<String> mayHaveBeenSpooled;
     private final Tally offences;
 
-    Corrections(Consumer<WinLine> wins, Tally offences) {
+    /** @param mayHaveBeenSpooled by bid id, whether the exchange got a 503 for its win */
+    Corrections(Consumer<WinLine> wins, Predicate<String> mayHaveBeenSpooled, Tally offences) {
         this.wins = wins;
+        this.mayHaveBeenSpooled = mayHaveBeenSpooled;
         this.offences = offences;
     }
 
@@ -56,8 +60,9 @@ final class Corrections {
     }
 
     /** A later day shows the difference, and is charged nothing for it. */
-    private static boolean followsFinalDay(WinLine win, WinLine correction) {
+    private boolean followsFinalDay(WinLine win, WinLine correction) {
         return correction.has("after_final_day")
+                && mayHaveBeenSpooled.test(correction.bidId())
                 && correction.charged() <= 0
                 && correction.campaignDay().campaign().equals(win.campaignDay().campaign())
                 && correction.campaignDay().day().compareTo(win.campaignDay().day()) > 0;

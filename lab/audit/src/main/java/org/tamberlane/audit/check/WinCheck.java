@@ -53,7 +53,7 @@ final class WinCheck {
     private final Map<CampaignDay, Totals> logTotals = new HashMap<>();
     private final Map<CampaignDay, Long> chargedBeforeRun = new HashMap<>();
     private final Tally offences = new Tally();
-    private final Corrections corrections = new Corrections(this::check, offences);
+    private final Corrections corrections = new Corrections(this::check, this::mayHaveBeenSpooled, offences);
     private long charged;
 
     WinCheck(Summary summary, WriteOffCheck writeOffs) {
@@ -186,6 +186,11 @@ final class WinCheck {
         } else {
             writeOffs.check(win, line);
         }
+    }
+
+    private boolean mayHaveBeenSpooled(String bidId) {
+        ListedWin listed = listedByBidId.get(bidId);
+        return listed != null && listed.settlement().deferred() != NEVER;
     }
 
     /** A win that waited in a spool until its day was final is written off on a later one. */

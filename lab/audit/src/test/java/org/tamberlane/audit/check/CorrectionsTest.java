@@ -13,15 +13,16 @@ import org.tamberlane.audit.summary.Tally;
 class CorrectionsTest {
     @ParameterizedTest
     @CsvSource({
-        "2027-01-05, 0, after_final_day, 5",
-        "2027-01-05, 5, after_final_day, 0",
-        "2027-01-05, 0, late, 0",
-        "2027-01-03, 0, after_final_day, 0"
+        "2027-01-05, 0, after_final_day, true, 5",
+        "2027-01-05, 0, after_final_day, false, 0",
+        "2027-01-05, 5, after_final_day, true, 0",
+        "2027-01-05, 0, late, true, 0",
+        "2027-01-03, 0, after_final_day, true, 0"
     })
     void anotherDayCorrectsAWinOnlyAfterItsOwnIsFinalAndIsNotCharged(
-            String day, long charged, String flag, long foldedCost) {
+            String day, long charged, String flag, boolean spooled, long foldedCost) {
         List<WinLine> wins = new ArrayList<>();
-        var corrections = new Corrections(wins::add, new Tally());
+        var corrections = new Corrections(wins::add, _ -> spooled, new Tally());
 
         corrections.read(line("2027-01-04", 0, 0));
         corrections.read(line(day, 5, charged, "correction", flag));

@@ -54,6 +54,7 @@ public final class Run {
         calendar.endCertainty(History.now());
         tasks.stop();
         Thread.sleep(5000); // for notices that got no answer, or 503
+        printSpools(cluster);
         for (Node ledger : ledgers) {
             try {
                 List<WinLine> wins = admin.wins(ledger);
@@ -69,6 +70,15 @@ public final class Run {
             }
         }
         return history;
+    }
+
+    /** Tells a slow drain from a loss, if wins turn out to be missing. Either fails the check. */
+    private static void printSpools(Cluster cluster) throws IOException, InterruptedException {
+        for (Node bidder : cluster.nodes("bidder")) {
+            if (Cluster.gauge(bidder, "tamberlane_bidder_spool_bytes") > 0) {
+                System.out.println("The spool of " + bidder.name() + " is not empty yet");
+            }
+        }
     }
 
     private static void watchSpend(Admin admin, Node ledger, History history, Tasks tasks) throws InterruptedException {
