@@ -212,7 +212,7 @@ final class Worker {
         socket.sendUnsent();
         if (!connection.isSetAside() && connection.wantsInput() && !rations.setsAside(connection)) {
             end = socket.receive(input, start, connection.readBytes(rations.takesPatient()));
-            unread |= socket.wasReadFull() && !connection.isPatient();
+            unread |= socket.mayHaveLeftBytes() && !connection.isPatient();
         }
         inputEnds[round.size()] = end;
         // Many notices in one read must count against the ration before the next is read.

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.arrival.SenderLag;
 import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.linux.Libc;
 import org.tamberlane.http.linux.Poller;
+import org.tamberlane.http.linux.TcpInfo;
 import org.tamberlane.http.tls.Records;
 
 /**
@@ -20,9 +22,6 @@ public final class ClientSocket {
     /** The most plaintext that one {@link #receive} brings. */
     public static final int MOST_RECEIVED_BYTES = MOST_READ_BYTES + Records.RECORD_BYTES;
 
-    /** A read this large may have left bytes with a sender whose window had closed. */
-    private static final int BACKED_UP_BYTES = 48 * 1024;
-
     private static final int MAY_FILL_WINDOW_BYTES = 16 * 1024;
 
     /** Two padded alerts, which is less than any notice. */
@@ -35,6 +34,7 @@ public final class ClientSocket {
     private final OpenSockets all;
     private final @Nullable Records tls;
     private final SocketClock clock;
+    private final SenderLag lag;
     private SocketThread thread;
     private int watched;
     private boolean reading;
@@ -45,6 +45,7 @@ public final class ClientSocket {
     private long receivedBytes;
     private boolean replied;
     private boolean readFull;
+    private boolean windowFull;
     private boolean endExpected;
     private boolean inputEnded;
     private boolean outputEnded;
@@ -61,6 +62,7 @@ public final class ClientSocket {
         this.tls = tls;
         this.thread = thread;
         clock = new SocketClock(emptyAtNanos);
+        lag = new SenderLag(emptyAtNanos);
     }
 
     /** Call it on that thread, after the one before has called {@link #unwatch}. */
@@ -119,15 +121,13 @@ public final class ClientSocket {
         ByteBuffer wire = thread.wire(mostBytes);
         int length = Libc.receive(fd, thread.wireAddress(), mostBytes);
         readFull = length == mostBytes;
+        windowFull = false;
         if (length <= 0) {
             inputEnded = length != -Libc.EAGAIN && length != -Libc.EINTR;
             return at;
         }
         receivedBytes += length;
-        long earliestNanos = clock.earliestArrivalNanos(thread.clock);
-        if (length >= Math.min(mostBytes, BACKED_UP_BYTES) && reading) {
-            clock.setWatched(thread.clock, true, System.nanoTime());
-        }
+        long earliestNanos = date(length);
         if (tls == null) {
             arrivalNanos = earliestNanos;
             wire.get(0, input, at, length);
@@ -142,6 +142,25 @@ public final class ClientSocket {
             send(NONE, 0, 0);
         }
         return end;
+    }
+
+    private long date(int length) {
+        long emptyAtNanos = clock.earliestArrivalNanos(thread.clock);
+        if (readFull && reading) {
+            clock.setWatched(thread.clock, true, System.nanoTime());
+        }
+        long earliestNanos = lag.date(emptyAtNanos, length);
+        if (lag.hasPile()) {
+            TcpInfo tcp = thread.tcp;
+            tcp.read(fd);
+            windowFull = lag.weighPile(emptyAtNanos, System.nanoTime(), tcp.windowBytes(), tcp.roundTripNanos());
+        }
+        return earliestNanos;
+    }
+
+    /** Whether the last {@link #receive} may have left bytes in the socket, or with a sender that had no room for them. */
+    public boolean mayHaveLeftBytes() {
+        return readFull || windowFull;
     }
 
     /** Whether the last {@link #receive} got all that it asked for. */

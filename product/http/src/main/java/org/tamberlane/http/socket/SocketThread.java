@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Poller;
+import org.tamberlane.http.linux.TcpInfo;
 import org.tamberlane.http.tls.Records;
 
 /** What the sockets of one thread share. */
@@ -14,6 +15,7 @@ public final class SocketThread implements AutoCloseable {
     public final PollClock clock = new PollClock(System.nanoTime());
 
     final Records.Scratch plaintext = new Records.Scratch();
+    final TcpInfo tcp = new TcpInfo();
 
     @Nullable
     DeadlineGuard guard;
