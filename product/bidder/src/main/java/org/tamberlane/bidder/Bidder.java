@@ -2,6 +2,7 @@ package org.tamberlane.bidder;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,7 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.http.ListenerSettings;
+import org.tamberlane.http.linux.DeadlineGuard.Kind;
 import org.tamberlane.http.tls.TlsServer;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
@@ -95,7 +97,7 @@ final class Bidder implements Service {
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
                 node.self().listenOn(listener.address().getPort()),
-                listener.isKernelGuarded() ? "the kernel (io_uring)" : "a last look at the clock (no io_uring)");
+                listener.guard().map(kind -> kind == Kind.IO_URING ? "the kernel (io_uring)" : "the kernel (AIO)").orElse("a last look at the clock (no io_uring or AIO)"));
     }
 
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
@@ -121,6 +123,10 @@ final class Bidder implements Service {
         return loaded;
     }
 
+    private int isGuardedBy(Kind kind) {
+        return listener.guard().equals(Optional.of(kind)) ? 1 : 0;
+    }
+
     private void addGauges(Meters meters) {
         meters.watchSigningKeys(settings);
         meters.gauge("connections", "Open connections to the bid address.", listener::connections);
@@ -132,7 +138,8 @@ final class Bidder implements Service {
                 "1 while this bidder may bid for the shard.",
                 uplink.wallets().size(),
                 uplink::hasPermit);
-        meters.gauge("kernel_guard", "1 if the kernel enforces deadlines.", () -> listener.isKernelGuarded() ? 1 : 0);
+        meters.gauge("kernel_guard", "1 if io_uring enforces deadlines.", () -> isGuardedBy(Kind.IO_URING));
+        meters.gauge("aio_guard", "1 if Linux AIO enforces deadlines, in place of io_uring.", () -> isGuardedBy(Kind.AIO));
         meters.gauge(
                 "bid_share",
                 "The share of requests that may get bids; below 1 while the ledger is behind with wins.",

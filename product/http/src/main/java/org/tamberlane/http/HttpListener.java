@@ -5,10 +5,12 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Libc;
 import org.tamberlane.http.load.Balance;
 import org.tamberlane.http.load.BusyMeter;
@@ -28,7 +30,7 @@ public final class HttpListener implements AutoCloseable {
     /** Empty without TLS. */
     private final List<HandshakeLoop> handshakeLoops;
 
-    private final boolean kernelGuarded;
+    private final List<Optional<DeadlineGuard.Kind>> guards;
     private boolean closed;
 
     private HttpListener(ListenerSettings settings, Function<Answers, RequestHandler> handlers) throws IOException {
@@ -47,7 +49,7 @@ public final class HttpListener implements AutoCloseable {
         handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve))
                 .limit(loops)
                 .toList();
-        kernelGuarded = settings.kernelGuard() && workers.stream().allMatch(Worker::openGuard);
+        guards = workers.stream().map(Worker::openGuard).toList();
         workers.getFirst().lookAfter(acceptor);
         acceptThread = startThread("http-accept", acceptor::run);
     }
@@ -84,9 +86,11 @@ public final class HttpListener implements AutoCloseable {
         return acceptor.openSockets();
     }
 
-    /** Whether the kernel, and not only a last look at the clock, keeps late responses from being sent. */
-    public boolean isKernelGuarded() {
-        return kernelGuarded;
+    /** How the kernel keeps late responses from being sent. Empty if some worker has only a last look at the clock. */
+    public Optional<DeadlineGuard.Kind> guard() {
+        return guards.contains(Optional.empty())
+                ? Optional.empty()
+                : guards.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
     }
 
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */

@@ -11,7 +11,7 @@ import org.tamberlane.http.tls.TlsServer;
  * @param maxConnections lowered to three quarters of the limit on files
  * @param maxBodyBytes applies both before and after decompression
  * @param idleTimeout closes a connection that has completed no request for this long
- * @param kernelGuard whether the kernel enforces deadlines, where it can
+ * @param ioUring whether the timer that enforces deadlines may be that of io_uring
  */
 public record ListenerSettings(
         InetSocketAddress address,
@@ -20,4 +20,4 @@ public record ListenerSettings(
         int maxConnections,
         int maxBodyBytes,
         Duration idleTimeout,
-        boolean kernelGuard) {}
+        boolean ioUring) {}

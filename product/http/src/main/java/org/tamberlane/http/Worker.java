@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.http.Places.Place;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.RequestReader;
+import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.load.Balance;
 import org.tamberlane.http.load.BusyMeter;
 import org.tamberlane.http.load.Gathering;
@@ -359,9 +360,9 @@ final class Worker {
         execute(() -> takeOver(new Connection(this, socket), received));
     }
 
-    /** Returns whether the kernel now enforces deadlines. */
-    boolean openGuard() {
-        return CompletableFuture.supplyAsync(sockets::openGuard, this::execute).join();
+    /** Returns how the kernel now enforces deadlines, if it does. */
+    Optional<DeadlineGuard.Kind> openGuard() {
+        return CompletableFuture.supplyAsync(() -> sockets.openGuard(settings.ioUring()), this::execute).join();
     }
 
     /** Has this worker's turns keep the dates of new connections fresh. */

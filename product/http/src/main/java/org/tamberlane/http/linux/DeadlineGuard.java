@@ -15,20 +15,19 @@ import java.util.concurrent.locks.LockSupport;
  * Sends bytes only if their deadline has not passed, so that a freeze after the last look at the clock can't make them
  * late. It belongs to the thread that opened it.
  *
- * <p>Every send is a {@code sendmsg} with the same header. A kernel timer is always set for no later than the deadline, and is
- * linked to a read of {@code /dev/zero} into that header's count of buffers. The kernel makes that read before it lets the thread
- * go on, however long it was frozen, and the thread then sends nothing. One timer serves many sends, so a send costs what a plain
- * one does.
- *
- * <p>{@link System#nanoTime} and the timer both read CLOCK_MONOTONIC.
+ * <p>Every send is a {@code sendmsg} of the vector that a {@link KernelTimer} empties, and that timer is always set for no later
+ * than the deadline. However long the thread was frozen, it then sends nothing. One timer serves many sends, so a send costs what
+ * a plain one does.
  */
 public final class DeadlineGuard implements AutoCloseable {
-    private static final byte OP_TIMEOUT = 11;
-    private static final byte OP_TIMEOUT_REMOVE = 12;
-    private static final byte OP_READ = 22;
-    private static final byte UNLINKED = 0;
-    private static final byte LINK_ALWAYS = 1 << 3;
-    private static final int TIMEOUT_ABSOLUTE = 1;
+    /** The ways to a timer, best first. */
+    public enum Kind {
+        /** Needs Linux 6.0, and is forbidden by Docker's defaults. */
+        IO_URING,
+        /** Needs Linux 4.19. */
+        AIO
+    }
+
     private static final int AF_UNIX = 1;
     private static final int SOCK_STREAM = 1;
 
@@ -40,44 +39,33 @@ public final class DeadlineGuard implements AutoCloseable {
     private static final long TEST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_TEST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    // Places in a msghdr, which is followed by its one iovec and a timespec.
+    // Places in a msghdr.
     private static final long BUFFERS_AT = 16;
     private static final long BUFFER_COUNT_AT = 24;
-    private static final long IOVEC_AT = 56;
-    private static final long TIMESPEC_AT = 72;
-    private static final long MEMORY_BYTES = 88;
+    private static final long HEADER_BYTES = 56;
 
     private static final MemorySegment SOCKETPAIR = Libc.find("socketpair");
-    /** Without NONBLOCK, a kernel might leave the read to another thread. */
-    private static final int ZEROS = Libc.call(
-            Libc.find("open"),
-            Arena.global().allocateFrom("/dev/zero").address(),
-            Libc.NONBLOCK | Libc.CLOEXEC,
-            0,
-            0,
-            0);
+    private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private final IoUring ring;
-    /** Never freed, since a timer may still fire while the ring is closing. */
-    private final MemorySegment memory = Arena.global().allocate(MEMORY_BYTES, Long.BYTES);
+    private final Kind kind;
+    private final KernelTimer timer;
+    private final MemorySegment header = Arena.ofAuto().allocate(HEADER_BYTES, Long.BYTES);
 
-    private long timerId;
     private long setNanos = System.nanoTime();
     private long firesNanos = setNanos;
-    /** The header's count was set to 1 before the latest timer could fire. */
-    private boolean armed;
 
     private Runnable afterLastCheck = () -> {};
 
-    private DeadlineGuard(IoUring ring) {
-        this.ring = ring;
-        memory.set(JAVA_LONG, BUFFERS_AT, memory.address() + IOVEC_AT);
+    private DeadlineGuard(Kind kind, KernelTimer timer) {
+        this.kind = kind;
+        this.timer = timer;
+        header.set(JAVA_LONG, BUFFER_COUNT_AT, 1);
     }
 
-    /** Empty where the kernel has no io_uring, or does not behave as this needs. */
-    public static Optional<DeadlineGuard> open() {
-        Optional<DeadlineGuard> guard =
-                ZEROS < 0 ? Optional.empty() : IoUring.open().map(DeadlineGuard::new);
+    /** Empty where the kernel has no such timer, or does not behave as this needs. */
+    public static Optional<DeadlineGuard> open(Kind kind) {
+        Optional<DeadlineGuard> guard = (kind == Kind.IO_URING ? IoUringTimer.open() : AioTimer.open())
+                .map(timer -> new DeadlineGuard(kind, timer));
         if (guard.isPresent() && !guard.get().passesSelfTest()) {
             guard.get().close();
             return Optional.empty();
@@ -85,7 +73,11 @@ public final class DeadlineGuard implements AutoCloseable {
         return guard;
     }
 
-    /** No manual promises when the linked read is made, so this freezes the thread and sees whether it can still send. */
+    public Kind kind() {
+        return kind;
+    }
+
+    /** No manual promises when the vector is emptied, so this freezes the thread and sees whether it can still send. */
     private boolean passesSelfTest() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment pair = arena.allocate(JAVA_INT, 2);
@@ -133,26 +125,24 @@ public final class DeadlineGuard implements AutoCloseable {
      * @return how many the socket took: none if the deadline has passed, or the socket is full or broken
      */
     public int sendBefore(long deadlineNanos, long nowNanos, int socket, long address, int length) {
-        memory.set(JAVA_LONG, IOVEC_AT, address);
-        memory.set(JAVA_LONG, IOVEC_AT + Long.BYTES, length);
         for (; nowNanos - deadlineNanos < 0; nowNanos = System.nanoTime()) {
             if (needsTimer(deadlineNanos, nowNanos)
                     && !setTimer(nowNanos + Math.min(deadlineNanos - nowNanos, TIMER_NANOS), nowNanos)) {
                 return 0;
             }
-            if (!armed) {
-                // Then look at the clock again, since the timer may have fired before this.
-                memory.set(JAVA_LONG, BUFFER_COUNT_AT, 1);
-                VarHandle.fullFence();
-                armed = true;
-                continue;
+            long vectorAddress = timer.vectorAddress();
+            header.set(JAVA_LONG, BUFFERS_AT, vectorAddress);
+            ALL_MEMORY.set(JAVA_LONG, vectorAddress, address);
+            ALL_MEMORY.set(JAVA_LONG, vectorAddress + Long.BYTES, length);
+            VarHandle.fullFence();
+            // A timer that has fired by now may have done so before the vector was filled.
+            if (System.nanoTime() - firesNanos < 0) {
+                afterLastCheck.run();
+                int sentBytes = Libc.sendMessage(socket, header.address());
+                if (sentBytes != 0) {
+                    return Math.max(sentBytes, 0);
+                }
             }
-            afterLastCheck.run();
-            int sentBytes = Libc.sendMessage(socket, memory.address());
-            if (sentBytes != 0) {
-                return Math.max(sentBytes, 0);
-            }
-            armed = false; // This timer has fired, or an earlier one.
         }
         return 0;
     }
@@ -165,13 +155,7 @@ public final class DeadlineGuard implements AutoCloseable {
     }
 
     private boolean setTimer(long atNanos, long nowNanos) {
-        memory.set(JAVA_LONG, TIMESPEC_AT, atNanos / 1_000_000_000);
-        memory.set(JAVA_LONG, TIMESPEC_AT + Long.BYTES, atNanos % 1_000_000_000);
-        ring.queue(OP_TIMEOUT_REMOVE, UNLINKED, -1, timerId, 0, 0, 0);
-        ring.queue(OP_TIMEOUT, LINK_ALWAYS, -1, memory.address() + TIMESPEC_AT, 1, TIMEOUT_ABSOLUTE, ++timerId);
-        ring.queue(OP_READ, UNLINKED, ZEROS, memory.address() + BUFFER_COUNT_AT, Long.BYTES, 0, 0);
-        boolean set = ring.submit();
-        armed = false;
+        boolean set = timer.set(atNanos);
         setNanos = nowNanos;
         firesNanos = set ? atNanos : nowNanos;
         return set;
@@ -179,6 +163,6 @@ public final class DeadlineGuard implements AutoCloseable {
 
     @Override
     public void close() {
-        ring.close();
+        timer.close();
     }
 }

@@ -33,12 +33,6 @@ final class IoUring implements AutoCloseable {
             .downcallHandle(
                     Libc.find("mmap"),
                     FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-    private static final MethodHandle SYSCALL = Linker.nativeLinker()
-            .downcallHandle(
-                    Libc.find("syscall"),
-                    FunctionDescriptor.of(
-                            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                    Linker.Option.firstVariadicArg(1));
     private static final MemorySegment MUNMAP = Libc.find("munmap");
 
     private final int fd;
@@ -71,7 +65,7 @@ final class IoUring implements AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment params = arena.allocate(120, 8);
             params.set(JAVA_INT, 8, SETUP_SINGLE_ISSUER);
-            long fd = syscall(SYS_IO_URING_SETUP, ENTRIES, params.address(), 0, 0);
+            long fd = Libc.syscall(SYS_IO_URING_SETUP, ENTRIES, params.address(), 0, 0);
             return fd < 0 ? Optional.empty() : Optional.of(new IoUring((int) fd, params));
         }
     }
@@ -93,7 +87,7 @@ final class IoUring implements AutoCloseable {
         rings.set(JAVA_INT, completionHeadAt, rings.get(JAVA_INT, completionTailAt));
         VarHandle.releaseFence();
         rings.set(JAVA_INT, submissionTailAt, submissionTail);
-        syscall(SYS_IO_URING_ENTER, fd, submissionTail - rings.get(JAVA_INT, submissionHeadAt), 0, ENTER_GETEVENTS);
+        Libc.syscall(SYS_IO_URING_ENTER, fd, submissionTail - rings.get(JAVA_INT, submissionHeadAt), 0, ENTER_GETEVENTS);
         int taken = rings.get(JAVA_INT, submissionHeadAt);
         boolean tookAll = taken == submissionTail;
         submissionTail = taken;
@@ -118,13 +112,5 @@ final class IoUring implements AutoCloseable {
             throw new IllegalStateException("cannot map the io_uring");
         }
         return mapped.reinterpret(bytes);
-    }
-
-    private static long syscall(long number, long first, long second, long third, long fourth) {
-        try {
-            return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L, 0L);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot make system call " + number, e);
-        }
     }
 }

@@ -20,6 +20,7 @@ public final class Libc {
     public static final int SHUT_WR = 1;
     public static final int SHUT_RDWR = 2;
 
+    static final boolean X86 = System.getProperty("os.arch").equals("amd64");
     static final int CLOEXEC = 0x80000;
     static final int NONBLOCK = 0x800;
 
@@ -41,6 +42,12 @@ public final class Libc {
     /** For calls that never block. The thread then need not tell the JVM that it leaves Java. */
     private static final MethodHandle QUICK_CALL =
             LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"), Linker.Option.critical(false));
+
+    private static final MethodHandle SYSCALL = LINKER.downcallHandle(
+            find("syscall"),
+            FunctionDescriptor.of(
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
 
     /** Global memory needs no check that it is still alive. */
     private static final ThreadLocal<MemorySegment> ERRNO =
@@ -168,6 +175,21 @@ public final class Libc {
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call the C library", cause);
         }
+    }
+
+    /** For a call that the C library has no function for. It returns -1 for any failure. */
+    static long syscall(long number, long first, long second, long third, long fourth) {
+        try {
+            return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot make system call " + number, e);
+        }
+    }
+
+    /** Writes a {@code timespec}. */
+    static void writeTime(MemorySegment memory, long at, long nanos) {
+        memory.set(JAVA_LONG, at, nanos / 1_000_000_000);
+        memory.set(JAVA_LONG, at + Long.BYTES, nanos % 1_000_000_000);
     }
 
     static int require(int result, String function) {

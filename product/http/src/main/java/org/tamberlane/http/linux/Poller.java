@@ -20,7 +20,7 @@ public final class Poller implements AutoCloseable {
     private static final int NO_FILE = -1;
 
     /** An {@code epoll_event} is packed only on x86-64. */
-    private static final int DATA_AT = System.getProperty("os.arch").equals("amd64") ? 4 : 8;
+    private static final int DATA_AT = Libc.X86 ? 4 : 8;
 
     private static final int EVENT_BYTES = DATA_AT + Long.BYTES;
 

@@ -2,9 +2,11 @@ package org.tamberlane.http.socket;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.PollClock;
 import org.tamberlane.http.linux.DeadlineGuard;
+import org.tamberlane.http.linux.DeadlineGuard.Kind;
 import org.tamberlane.http.linux.Poller;
 import org.tamberlane.http.linux.TcpInfo;
 import org.tamberlane.http.tls.Records;
@@ -25,10 +27,12 @@ public final class SocketThread implements AutoCloseable {
 
     private long wireAddress;
 
-    /** Has the kernel enforce deadlines, and returns whether it can. Call it on the thread itself. */
-    public boolean openGuard() {
-        guard = DeadlineGuard.open().orElse(null);
-        return guard != null;
+    /** Has the kernel enforce deadlines, and returns how, if it can. Call it on the thread itself. */
+    public Optional<Kind> openGuard(boolean ioUring) {
+        Optional<DeadlineGuard> opened = (ioUring ? DeadlineGuard.open(Kind.IO_URING) : Optional.<DeadlineGuard>empty())
+                .or(() -> DeadlineGuard.open(Kind.AIO));
+        guard = opened.orElse(null);
+        return opened.map(DeadlineGuard::kind);
     }
 
     /** An empty buffer of at least this size, which is valid until the next call. */

@@ -20,16 +20,25 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tamberlane.http.linux.DeadlineGuard.Kind;
 
+@ParameterizedClass
+@EnumSource(Kind.class)
 class DeadlineGuardTest {
+    @Parameter
+    Kind kind;
+
     private DeadlineGuard guard;
     private int sender;
     private Socket receiver;
 
     @BeforeEach
     void connect() throws Throwable {
-        assumeTrue(kernelOffersIoUring(), "this kernel is older than 6.0, or forbids io_uring");
-        guard = DeadlineGuard.open().orElseThrow();
+        assumeTrue(kind != Kind.IO_URING || kernelOffersIoUring(), "this kernel is older than 6.0, or forbids io_uring");
+        guard = DeadlineGuard.open(kind).orElseThrow();
         var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         receiver = new Socket(server.address().getAddress(), server.address().getPort());
         do {
@@ -79,6 +88,18 @@ class DeadlineGuardTest {
         }
         assertThat(send(inMillis(60_000), 3)).isEqualTo(1);
         assertThat(receiver.getInputStream().readNBytes(2)).containsExactly(1, 3);
+    }
+
+    /** The vector of AIO moves round a ring, which has 127 places on a small machine and 8 for each processor on others. */
+    @Test
+    void soDoesEachOfManyFreezes() throws IOException {
+        for (int i = 0; i < 600; i++) {
+            long deadline = System.nanoTime() + 200_000;
+            guard.freezeAfterLastCheck(() -> DeadlineGuard.sleepUntil(deadline + 1_000_000));
+            assertThat(send(deadline, 2)).isZero();
+        }
+        assertThat(send(inMillis(60_000), 3)).isEqualTo(1);
+        assertThat(receiver.getInputStream().read()).isEqualTo(3);
     }
 
     @Test
