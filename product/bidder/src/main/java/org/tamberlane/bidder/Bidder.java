@@ -90,14 +90,16 @@ final class Bidder implements Service {
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
-        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp).addTo(node);
+        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener::isStuck).addTo(node);
         addGauges(meters);
         Reporter.startForBidder(node, matches, uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
                 node.self().listenOn(listener.address().getPort()),
-                listener.guard().map(kind -> kind == Kind.IO_URING ? "the kernel (io_uring)" : "the kernel (AIO)").orElse("a last look at the clock (no io_uring or AIO)"));
+                listener.guard()
+                        .map(kind -> kind == Kind.IO_URING ? "the kernel (io_uring)" : "the kernel (AIO)")
+                        .orElse("a last look at the clock (no io_uring or AIO)"));
     }
 
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
@@ -139,7 +141,8 @@ final class Bidder implements Service {
                 uplink.wallets().size(),
                 uplink::hasPermit);
         meters.gauge("kernel_guard", "1 if io_uring enforces deadlines.", () -> isGuardedBy(Kind.IO_URING));
-        meters.gauge("aio_guard", "1 if Linux AIO enforces deadlines, in place of io_uring.", () -> isGuardedBy(Kind.AIO));
+        meters.gauge(
+                "aio_guard", "1 if Linux AIO enforces deadlines, in place of io_uring.", () -> isGuardedBy(Kind.AIO));
         meters.gauge(
                 "bid_share",
                 "The share of requests that may get bids; below 1 while the ledger is behind with wins.",

@@ -14,14 +14,19 @@ import org.tamberlane.node.config.FleetConfig;
  * A bidder's checks. A load balancer answers 503 itself once every bidder fails one, so {@code bids} and {@code
  * notices} fail only where another bidder may do better, and not for what befalls the whole fleet.
  */
-record BidderReadiness(FleetConfig fleet, Uplink uplink, BooleanSupplier isLoaded, WarmUp warmUp) {
+record BidderReadiness(
+        FleetConfig fleet, Uplink uplink, BooleanSupplier isLoaded, WarmUp warmUp, BooleanSupplier isStuck) {
     /** Wins go straight to the disk well before this, so it is not keeping up. */
     private static final int DISK_IS_BEHIND_AT = NoticeCommitter.SPOOL_WINS_AT * 3 / 2;
 
     void addTo(Node<?> node) {
-        node.readiness().add("bids", this::whyNoBids);
-        node.readiness().add("ledger", this::whyNoCommits);
-        node.readiness().add("notices", this::whyNoNotices);
+        node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids));
+        node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
+        node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
+    }
+
+    private Optional<String> whyNoAnswers() {
+        return isStuck.getAsBoolean() ? Optional.of("a thread that serves the bid port is stuck") : Optional.empty();
     }
 
     private Optional<String> whyNoBids() {

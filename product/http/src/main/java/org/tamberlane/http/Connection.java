@@ -59,6 +59,13 @@ final class Connection implements Responder {
 
     /** It waits for a ration, and is not polled for input. */
     private boolean setAside;
+    /** Its last read had a ration, and emptied the socket. So what comes next may be of another kind. */
+    private boolean quiet;
+    /** The last read had no ration, and is to be handled only if it is urgent. */
+    private boolean peeking;
+    /** It was not, so it waits in the reader. */
+    private boolean peeked;
+
     /** An earlier request's answer is the last. */
     private boolean ended;
 
@@ -78,6 +85,12 @@ final class Connection implements Responder {
         cutAtNanos = openedNanos + worker.idleNanos;
     }
 
+    /** Reads the socket, unless bytes of an earlier read are still to be handled, and returns the end of the input. */
+    int receive(byte[] input, int at, boolean onlyToPeek) {
+        peeking = onlyToPeek;
+        return peeked ? at : socket.receive(input, at, peeking ? FIRST_READ_BYTES : readBytes());
+    }
+
     /** Handles the requests that these bytes complete, and keeps the rest. */
     void serve(byte[] input, int from, int to) {
         RequestReader requests = reader;
@@ -86,6 +99,16 @@ final class Connection implements Responder {
             unfinishedSinceNanos = socket.arrivalNanos();
         }
         requests.feed(input, from, to);
+        quiet = !peeking && !socket.wasReadFull();
+        peeked = peeking && !startsUrgent(requests);
+        if (peeked) {
+            peeking = false;
+            requests.keepRest();
+            reader = requests;
+            worker.rations.setAside(this);
+            return;
+        }
+        patient &= !peeking;
         int others = 0;
         int handled = 0;
         keylessBytes += Math.max(to - from, Rations.BYTES_PER_REQUEST);
@@ -117,6 +140,12 @@ final class Connection implements Responder {
         } else if (handled == others) {
             worker.rations.countRead(to - from, handled);
         }
+    }
+
+    private boolean startsUrgent(RequestReader requests) {
+        peek(requests);
+        Request head = requests.peekHead();
+        return head != null && worker.handler.kindOf(head) == Kind.URGENT;
     }
 
     private @Nullable Request peek(RequestReader requests) {
@@ -173,7 +202,7 @@ final class Connection implements Responder {
         Request head = requests.peekHead();
         if (head != null && !headSeen) {
             headSeen = true;
-            headKeyed = worker.handler.showsKey(head);
+            headKeyed = worker.handler.kindOf(head) != Kind.KEYLESS;
         }
         if (head != null && !ended && requests.takeExpectation()) {
             take(false);
@@ -294,7 +323,7 @@ final class Connection implements Responder {
             return;
         }
         boolean answered = socket.hasOutputEnded() || (waiting == 0 && socket.unsentBytes() == 0);
-        closed = answered && socket.hasInputEnded();
+        closed = answered && socket.hasInputEnded() && !peeked;
         if (reader != null && socket.hasOutputEnded()) {
             // Only a notice can still matter, and its head says all.
             reader.dropLargeBody();
@@ -330,7 +359,16 @@ final class Connection implements Responder {
 
     /** Whether it is likely to bring notices. A client that has only left brings none, and must not keep its place. */
     boolean needsRoom() {
-        return patient && keyed && socket.hasMoreThanItsEnd();
+        return patient && keyed && (peeked || socket.hasMoreThanItsEnd());
+    }
+
+    /** Whether to look at its next request before it is set aside, as a pool sends any kind on any idle connection. */
+    boolean mayPeek() {
+        return quiet && reader == null && waiting == 0 && !ended;
+    }
+
+    boolean hasPeekedRequestsDue() {
+        return peeked && !setAside;
     }
 
     boolean isUrgent() {
@@ -338,11 +376,11 @@ final class Connection implements Responder {
     }
 
     /** How much to read next. All that is read is handled at once, so a connection gets large reads only by needing them. */
-    int readBytes(boolean rationLeft) {
+    private int readBytes() {
         if (isPatient()) {
             return PATIENT_READ_BYTES;
         }
-        if (!keyed && !rationLeft) {
+        if (!keyed && !worker.rations.takesPatient()) {
             return PROBE_BYTES;
         }
         if (socket.wasReadFull()) {

@@ -48,6 +48,8 @@ final class HandshakeLoop {
         }
     }
 
+    final Pulse pulse = new Pulse();
+
     private final SocketThread sockets = new SocketThread();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Queue<ClientSocket> adopted = new ConcurrentLinkedQueue<>();
@@ -96,8 +98,10 @@ final class HandshakeLoop {
             long nowNanos = System.nanoTime();
             cutOverdue(nowNanos);
             boolean mayAnswer = !greeted.isEmpty() && makeRoom(nowNanos);
+            pulse.rest();
             // The tick keeps the clock fresh, for as long as there is a connection to date.
             int ready = sockets.poller.poll(mayAnswer ? 0 : oldestFirst.isEmpty() ? -1 : 1);
+            pulse.beat();
             sockets.clock.polled(nowNanos, ready);
             for (int i = 0; i < ready; i++) {
                 Handshake handshake = oldestFirst.get(sockets.poller.file(i));

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.tamberlane.http.socket.ClientSocket;
 /** An HTTP/1.1 server for answers that have deadlines. One thread accepts, others do any TLS handshakes, and workers serve the requests. */
 public final class HttpListener implements AutoCloseable {
     private static final int OWN_FILES = 256;
+    /** Far longer than a round of requests takes. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     public static final int MAX_CONNECTIONS = 50_000;
 
@@ -31,6 +34,7 @@ public final class HttpListener implements AutoCloseable {
     private final List<HandshakeLoop> handshakeLoops;
 
     private final List<Optional<DeadlineGuard.Kind>> guards;
+    private volatile boolean draining;
     private boolean closed;
 
     private HttpListener(ListenerSettings settings, Function<Answers, RequestHandler> handlers) throws IOException {
@@ -93,8 +97,18 @@ public final class HttpListener implements AutoCloseable {
                 : guards.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
     }
 
+    /** Whether one of its threads has hung or died, so that some clients get no answer. */
+    public boolean isStuck() {
+        return (!acceptThread.isAlive() && !draining)
+                || Stream.concat(
+                                workers.stream().map(each -> each.pulse),
+                                handshakeLoops.stream().map(each -> each.pulse))
+                        .anyMatch(pulse -> pulse.hasStoppedFor(STUCK_NANOS));
+    }
+
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */
     public void drain() {
+        draining = true;
         acceptor.stop();
         join(acceptThread);
         workers.forEach(Worker::drain);

@@ -44,13 +44,14 @@ final class Rations {
         }
     }
 
-    /** Sets a connection aside if it must not be read now. */
-    boolean setsAside(Connection connection) {
-        if (!connection.isPatient() || (patientLeft > 0 && (room || !connection.needsRoom()))) {
-            return false;
-        }
+    /** Whether a connection's requests must not be handled now. */
+    boolean holdsBack(Connection connection) {
+        return connection.isPatient() && (patientLeft <= 0 || (!room && connection.needsRoom()));
+    }
+
+    void setAside(Connection connection) {
         connection.setAside(true);
-        return (patientLeft > 0 ? awaitingRoom : patient).add(connection);
+        (patientLeft > 0 && !room ? awaitingRoom : patient).add(connection);
     }
 
     /** The connection that has been set aside longest, while the ration lasts. */

@@ -21,8 +21,8 @@ public interface RequestHandler {
      */
     Kind handle(Request request, Responder responder) throws RefusedException;
 
-    /** Whether a request whose body is still to come shows a key. */
-    boolean showsKey(Request head);
+    /** What a request is, by its head alone. */
+    Kind kindOf(Request head);
 
     /** False to leave patient requests in their sockets for now. A few may still come. */
     boolean hasRoom();

@@ -16,8 +16,8 @@ public interface Responder {
     void send(Answer answer);
 
     /**
-     * Answers 200 with the first {@code length} bytes of {@code json}, which are copied. If the deadline passes first, or they
-     * would have to wait behind other bytes, it answers 204 instead. {@link RequestHandler#settle} hears which, once and with this
+     * Answers 200 with the first {@code length} bytes of {@code json}, which are copied. If the deadline passes first, or the
+     * socket can't take them all at once, it answers 204 instead. {@link RequestHandler#settle} hears which, once and with this
      * tag, before the worker next polls and even if this throws.
      */
     void sendBefore(long deadlineNanos, byte[] json, int length, int tag);

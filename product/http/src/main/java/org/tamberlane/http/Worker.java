@@ -48,6 +48,7 @@ final class Worker {
 
     final SocketThread sockets = new SocketThread();
     final Places places = new Places();
+    final Pulse pulse = new Pulse();
     final Rations rations = new Rations();
     final Gathering gathering = new Gathering(System.nanoTime());
     final RequestHandler handler;
@@ -123,6 +124,7 @@ final class Worker {
 
     private void turn() {
         ready = poll();
+        pulse.beat();
         nextReady = 0;
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
@@ -169,6 +171,7 @@ final class Worker {
             return sockets.poller.poll(Gathering.TICK_MILLIS);
         }
         busy.idle();
+        pulse.rest();
         return sockets.poller.poll(-1);
     }
 
@@ -211,9 +214,14 @@ final class Worker {
         int end = start;
         round.add(connection);
         socket.sendUnsent();
-        if (!connection.isSetAside() && connection.wantsInput() && !rations.setsAside(connection)) {
-            end = socket.receive(input, start, connection.readBytes(rations.takesPatient()));
-            unread |= socket.mayHaveLeftBytes() && !connection.isPatient();
+        if (!connection.isSetAside() && connection.wantsInput()) {
+            boolean heldBack = rations.holdsBack(connection);
+            if (heldBack && (!connection.mayPeek() || holdsOver(mostHeldBytes / 2))) {
+                rations.setAside(connection);
+            } else {
+                end = connection.receive(input, start, heldBack);
+                unread |= socket.mayHaveLeftBytes() && !connection.isPatient();
+            }
         }
         inputEnds[round.size()] = end;
         // Many notices in one read must count against the ration before the next is read.
@@ -225,7 +233,7 @@ final class Worker {
 
     private void finishRound() {
         for (int i = 0; i < round.size(); i++) {
-            if (inputEnds[i] < inputEnds[i + 1]) {
+            if (inputEnds[i] < inputEnds[i + 1] || round.get(i).hasPeekedRequestsDue()) {
                 round.get(i).serve(input, inputEnds[i], inputEnds[i + 1]);
             }
         }
@@ -238,6 +246,7 @@ final class Worker {
             round.get(i).settle();
         }
         round.clear();
+        pulse.beat();
         if (holdsOver(mostHeldBytes)) {
             evict();
         }
@@ -362,7 +371,8 @@ final class Worker {
 
     /** Returns how the kernel now enforces deadlines, if it does. */
     Optional<DeadlineGuard.Kind> openGuard() {
-        return CompletableFuture.supplyAsync(() -> sockets.openGuard(settings.ioUring()), this::execute).join();
+        return CompletableFuture.supplyAsync(() -> sockets.openGuard(settings.ioUring()), this::execute)
+                .join();
     }
 
     /** Has this worker's turns keep the dates of new connections fresh. */

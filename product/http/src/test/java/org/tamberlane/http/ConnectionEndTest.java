@@ -108,19 +108,10 @@ class ConnectionEndTest extends ListenerRig {
     }
 
     @Test
-    void aResponseIsCutShortAtItsDeadline() throws Exception {
-        RawClient client = connect().send(post("/echo/" + 10 * SHORT_DEADLINE_MILLIS, "", "x".repeat(MAX_BODY_BYTES)));
-        assertThat(outcomes.take()).isTrue();
-        client.send(WIN.repeat(WINS));
-        await(() -> wins.get() == WINS);
-        assertThat(client.bytesUntilClosed()).isLessThan(MAX_BODY_BYTES);
-    }
-
-    @Test
     void aClientThatDoesNotReadIsTimedOut() throws Exception {
         listener.close();
         listener = start(Duration.ofSeconds(2));
-        RawClient client = connect().send(echo("x".repeat(MAX_BODY_BYTES)));
+        RawClient client = connect().send(post("/large", "", ""));
         assertThat(outcomes.take()).isTrue();
         client.send(WIN.repeat(WINS));
         await(() -> listener.connections() == 0);

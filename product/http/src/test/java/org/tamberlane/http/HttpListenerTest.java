@@ -97,6 +97,36 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void anUrgentRequestDoesNotWaitForWhatItsConnectionCarriedBefore() throws Exception {
+        RawClient client = connect();
+        for (String body : List.of("a", "x".repeat(40_000))) {
+            patientMustWait = false;
+            assertThat(client.send(post("/patient", "", "").repeat(2)).read().status())
+                    .isEqualTo(410);
+            assertThat(client.read().status()).isEqualTo(410);
+            patientMustWait = true;
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+            assertThat(client.send(echo(body)).read().body()).isEqualTo(body);
+        }
+    }
+
+    @Test
+    void anUrgentRequestBehindOneThatMustWaitKeepsItsAge() throws Exception {
+        RawClient client = connect().send(post("/patient", "", ""));
+        assertThat(client.read().status()).isEqualTo(410);
+        patientMustWait = true;
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        client.send(post("/patient", "", "") + post("/echo/" + SHORT_DEADLINE_MILLIS, "", "late"));
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        client.send(echo("b"));
+
+        patientMustWait = false;
+        assertThat(client.read().status()).isEqualTo(410);
+        assertThat(client.read().status()).isEqualTo(204);
+        assertThat(client.read().body()).isEqualTo("b");
+    }
+
+    @Test
     void clientsThatLeaveWhileRequestsMustWaitKeepNoPlace() throws Exception {
         patientMustWait = true;
         for (int i = 0; i < 5; i++) {
@@ -278,11 +308,19 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
-    void deliversAResponseLargerThanTheSocketTakesAtOnce() throws Exception {
-        String large = "0123456789".repeat(MAX_BODY_BYTES / 10);
+    void deliversAResponseLargerThanANewSocketTakesAtOnce() throws Exception {
+        String large = "0123456789".repeat(25_000);
         RawClient client = connect();
         assertThat(client.send(echo(large)).read().body().equals(large)).isTrue();
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void deliversAnAnswerLargerThanAnySocketTakesAtOnce() throws Exception {
+        RawClient client = connect().send(post("/large", "", "") + post("/gone", "", ""));
+        byte[] expected = LARGE.bytes(false);
+        assertThat(client.readBytes(expected.length)).isEqualTo(expected);
+        assertThat(client.read().status()).isEqualTo(410);
     }
 
     @Test
@@ -349,14 +387,31 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
-    void cutsShortAResponseThatIsNotReadByItsDeadline() throws Exception {
-        int deadlineMillis = 10 * SHORT_DEADLINE_MILLIS;
-        RawClient client = connect().send(post("/echo/" + deadlineMillis, "", "x".repeat(MAX_BODY_BYTES)));
-        assertThat(outcomes.take()).isTrue();
-        while (listener.connections() > 0) {
-            Thread.sleep(10);
+    void aClientThatReadsLateGetsWholeResponsesAndThenNoBids() throws Exception {
+        String large = "x".repeat(200_000);
+        int requests = 100;
+        RawClient client = connect();
+        var sent = new FutureTask<>(() -> client.send(
+                post("/echo/" + 10 * SHORT_DEADLINE_MILLIS, "", large).repeat(requests)));
+        Thread.startVirtualThread(sent);
+        Thread.sleep(12 * SHORT_DEADLINE_MILLIS);
+        int bids = 0;
+        for (int i = 0; i < requests; i++) {
+            Response response = client.read();
+            assertThat(response.body().length()).isEqualTo(response.status() == 204 ? 0 : large.length());
+            bids += response.status() == 200 ? 1 : 0;
+            assertThat(outcomes.take()).isEqualTo(response.status() == 200);
         }
-        assertThat(client.bytesUntilClosed()).isLessThan(MAX_BODY_BYTES);
+        assertThat(bids).isLessThan(requests);
+        assertThat(sent.get().send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void aResponseThatNoSocketTakesWholeIsANoBid() throws Exception {
+        RawClient client = connect().send(echo("x".repeat(MAX_BODY_BYTES)));
+        assertThat(client.read().status()).isEqualTo(204);
+        assertThat(outcomes.take()).isFalse();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
     }
 
     @Test
@@ -370,6 +425,17 @@ class HttpListenerTest extends ListenerRig {
             assertThat(client.read().status()).isEqualTo(410);
         }
         assertThat(sent.get().send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void aThreadIsStuckWhileItHangsAndNotWhileItHasNoWork() throws Exception {
+        listener.close();
+        threads = 2;
+        listener = start(Duration.ofMinutes(1));
+        freeze();
+        await(listener::isStuck);
+        thaw.release();
+        await(() -> !listener.isStuck());
     }
 
     @Test

@@ -41,6 +41,7 @@ abstract class ListenerRig {
     static final int MAX_BODY_BYTES = 8 << 20;
     static final int SHORT_DEADLINE_MILLIS = 200;
     static final Answer GONE = Answer.error(410, "gone");
+    static final Answer LARGE = Answer.error(410, "x".repeat(MAX_BODY_BYTES));
 
     @Parameter(0)
     boolean https;
@@ -119,6 +120,10 @@ abstract class ListenerRig {
                     backlogs.add(responder.backlogNanos(System.nanoTime()));
                     responder.send(Answer.NO_CONTENT);
                 }
+                case "/large" -> {
+                    responder.send(LARGE);
+                    outcomes.add(true);
+                }
                 case "/count" -> {
                     patientCounts.add(patientHandled.get());
                     responder.send(Answer.NO_CONTENT);
@@ -145,8 +150,12 @@ abstract class ListenerRig {
         }
 
         @Override
-        public boolean showsKey(Request head) {
-            return !head.target().equals("/gone");
+        public Kind kindOf(Request head) {
+            return switch (head.target().split("\\?")[0]) {
+                case "/gone" -> Kind.KEYLESS;
+                case "/win", "/defer", "/patient" -> Kind.PATIENT;
+                default -> Kind.URGENT;
+            };
         }
 
         @Override

@@ -49,6 +49,10 @@ final class RawClient implements AutoCloseable {
         return new Response(Integer.parseInt(head.substring(9, 12)), head.toString(), new String(body, ISO_8859_1));
     }
 
+    byte[] readBytes(int count) throws IOException {
+        return in.readNBytes(count);
+    }
+
     int bytesUntilClosed() throws IOException {
         return in.readAllBytes().length;
     }

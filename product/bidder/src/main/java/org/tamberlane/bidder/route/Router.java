@@ -90,14 +90,16 @@ public final class Router implements RequestHandler {
     }
 
     @Override
-    public boolean showsKey(Request head) {
+    public Kind kindOf(Request head) {
         target.read(head.bytes(), head.targetFrom(), head.targetTo());
         Exchange exchange = settings.exchangesByName().get(target.name());
         return switch (target.kind()) {
             case "bid" ->
-                exchange != null && (exchange.isUrlKey(target.parameter("key")) || exchange.hasKeyHeader(head));
-            case NoticeUrls.WIN, NoticeUrls.LOSS -> notices.isOurs(target, urls);
-            default -> false;
+                exchange != null && (exchange.isUrlKey(target.parameter("key")) || exchange.hasKeyHeader(head))
+                        ? Kind.URGENT
+                        : Kind.KEYLESS;
+            case NoticeUrls.WIN, NoticeUrls.LOSS -> notices.isOurs(target, urls) ? Kind.PATIENT : Kind.KEYLESS;
+            default -> Kind.KEYLESS;
         };
     }
 

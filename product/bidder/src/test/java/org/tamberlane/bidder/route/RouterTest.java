@@ -103,12 +103,12 @@ class RouterTest {
     void tellsWhichUnfinishedRequestsShowAKey() throws Exception {
         JsonNode answer = new ObjectMapper().readTree(post(URL, "", BODY, new Client()).body);
         String burl = answer.at("/seatbid/0/bid/0/burl").asText();
-        assertThat(router.showsKey(request(URL, "", ""))).isTrue();
-        assertThat(router.showsKey(request("/bid/x", "X-Api-Key: new-key\r\n", "")))
-                .isTrue();
-        assertThat(router.showsKey(request(burl, "", ""))).isTrue();
+        assertThat(router.kindOf(request(URL, "", ""))).isEqualTo(Kind.URGENT);
+        assertThat(router.kindOf(request("/bid/x", "X-Api-Key: new-key\r\n", "")))
+                .isEqualTo(Kind.URGENT);
+        assertThat(router.kindOf(request(burl, "", ""))).isEqualTo(Kind.PATIENT);
         for (String target : List.of("/", "/bid/x", "/bid/y?key=new-key", burl.replace("/win/", "/win/A"))) {
-            assertThat(router.showsKey(request(target, "", ""))).isFalse();
+            assertThat(router.kindOf(request(target, "", ""))).isEqualTo(Kind.KEYLESS);
             assertThat(router.handle(request(target, "", BODY), new Client())).isEqualTo(Kind.KEYLESS);
         }
     }

@@ -72,7 +72,7 @@ final class AioTimer implements KernelTimer {
     public boolean set(long atNanos) {
         Libc.writeTime(time, EXPIRY_AT, atNanos);
         // This waits for a timer that is firing, and leaves a poll that still waits in place.
-        if (Libc.callWithoutCause(SET_TIME, timer, TIMER_ABSOLUTE, time.address(), 0) < 0) {
+        if (Libc.callWithoutCause(SET_TIME, timer, TIMER_ABSOLUTE, time.address(), 0, 0) < 0) {
             return false;
         }
         int tail = ring.get(JAVA_INT, TAIL_AT);

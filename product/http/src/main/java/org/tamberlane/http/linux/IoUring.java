@@ -87,7 +87,8 @@ final class IoUring implements AutoCloseable {
         rings.set(JAVA_INT, completionHeadAt, rings.get(JAVA_INT, completionTailAt));
         VarHandle.releaseFence();
         rings.set(JAVA_INT, submissionTailAt, submissionTail);
-        Libc.syscall(SYS_IO_URING_ENTER, fd, submissionTail - rings.get(JAVA_INT, submissionHeadAt), 0, ENTER_GETEVENTS);
+        Libc.syscall(
+                SYS_IO_URING_ENTER, fd, submissionTail - rings.get(JAVA_INT, submissionHeadAt), 0, ENTER_GETEVENTS);
         int taken = rings.get(JAVA_INT, submissionHeadAt);
         boolean tookAll = taken == submissionTail;
         submissionTail = taken;

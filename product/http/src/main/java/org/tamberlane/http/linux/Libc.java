@@ -159,9 +159,9 @@ public final class Libc {
     }
 
     /** For the calls of every turn. It returns -1 for any failure, since {@code errno} costs garbage until the compiler removes it. */
-    static int callWithoutCause(MemorySegment function, long a, long b, long c, long d) {
+    static int callWithoutCause(MemorySegment function, long a, long b, long c, long d, long e) {
         try {
-            return (int) PLAIN_CALL.invokeExact(function, a, b, c, d, 0L);
+            return (int) PLAIN_CALL.invokeExact(function, a, b, c, d, e);
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call the C library", cause);
         }

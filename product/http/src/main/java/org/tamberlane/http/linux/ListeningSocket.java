@@ -30,6 +30,7 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
     private static final int SOL_TCP = 6;
     private static final int TCP_NODELAY = 1;
     private static final int TCP_CONGESTION = 13;
+    private static final int TCP_NOTSENT_LOWAT = 25;
     private static final int SOL_IPV6 = 41;
     private static final int IPV6_V6ONLY = 26;
     private static final int SOL_IP = 0;
@@ -49,6 +50,8 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
             check(fd, wanted);
             setOption(fd, SOL_SOCKET, SO_REUSEADDR, arena.allocateFrom(JAVA_INT, 1));
             setOption(fd, SOL_TCP, TCP_NODELAY, arena.allocateFrom(JAVA_INT, 1));
+            // So that a send is whole if the buffer has room for it, whatever the machine's setting.
+            setOption(fd, SOL_TCP, TCP_NOTSENT_LOWAT, arena.allocateFrom(JAVA_INT, Integer.MAX_VALUE));
             setOption(fd, SOL_IPV6, IPV6_V6ONLY, arena.allocateFrom(JAVA_INT, 0));
             // An answer is a packet or two, so the simplest control serves, and costs less than a machine's BBR.
             setOption(fd, SOL_TCP, TCP_CONGESTION, arena.allocateFrom("reno"));
@@ -80,7 +83,7 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
     }
 
     public boolean isQueueEmpty() {
-        return Libc.callWithoutCause(POLL, pollFd.address(), 1, 0, 0) == 0;
+        return Libc.callWithoutCause(POLL, pollFd.address(), 1, 0, 0, 0) == 0;
     }
 
     /** Keeps further connections from joining the queue. Returns false if Linux allows no way. */

@@ -60,7 +60,7 @@ public final class Poller implements AutoCloseable {
         if (events.byteSize() < (long) watchedFiles * EVENT_BYTES) {
             events = Arena.ofAuto().allocate(2L * watchedFiles * EVENT_BYTES, Long.BYTES);
         }
-        return Libc.callWithoutCause(WAIT, epoll, events.address(), watchedFiles, timeoutMillis);
+        return Libc.callWithoutCause(WAIT, epoll, events.address(), watchedFiles, timeoutMillis, 0);
     }
 
     /** A file that the last poll found, or a negative number for a {@link #wake}. */

@@ -25,7 +25,7 @@ public final class Processors {
 
     /** How long the thread has run. */
     public long ranNanos() {
-        Libc.callWithoutCause(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, words.address(), 0, 0);
+        Libc.callWithoutCause(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, words.address(), 0, 0, 0);
         return words.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + words.getAtIndex(JAVA_LONG, 1);
     }
 

@@ -27,6 +27,7 @@ public final class ClientSocket {
     /** Two padded alerts, which is less than any notice. */
     private static final int TLS_FAREWELL_BYTES = 96;
 
+    private static final int SEND_OVERHEAD_BYTES = 1024;
     private static final int MOST_RESENT_BYTES = 256 * 1024;
     private static final byte[] NONE = {};
 
@@ -51,10 +52,8 @@ public final class ClientSocket {
     private boolean outputEnded;
 
     private @Nullable ByteBuf unsent;
-    /** How many of the first unsent bytes are the rest of a response with a deadline. */
-    private int timedBytes;
-
-    private long timedDeadlineNanos;
+    /** At least so much of the send buffer is free. */
+    private int roomBytes;
 
     ClientSocket(int fd, OpenSockets all, @Nullable Records tls, SocketThread thread, long emptyAtNanos) {
         this.fd = fd;
@@ -187,28 +186,41 @@ public final class ClientSocket {
     }
 
     /**
-     * What the socket can't take at once follows until the deadline, and then the socket is cut: a response that is cut
-     * short is no bid.
+     * Sends all of the bytes or none, since a response that has begun can't become a no-bid.
      *
-     * @return false if none were sent, or ever will be: the deadline has passed, or earlier bytes are still waiting
+     * @return false if none were sent, or ever will be: the deadline has passed, or the socket has no room for them
      */
     public boolean sendBefore(long deadlineNanos, byte[] bytes, int from, int to) {
+        if (unsent != null || !hasRoomFor(to - from)) {
+            return false;
+        }
         long nowNanos = System.nanoTime();
-        ByteBuffer wire = unsent == null && nowNanos - deadlineNanos < 0 ? encode(bytes, from, to) : null;
+        ByteBuffer wire = nowNanos - deadlineNanos < 0 ? encode(bytes, from, to) : null;
         if (wire == null) {
             return false;
         }
         int sentBytes = thread.guard == null
                 ? sendNow(wire)
                 : thread.guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
-        if (sentBytes == 0 && tls != null) {
-            cut(); // TLS can't skip a record, so nothing more can be said on this connection.
-        } else if (sentBytes > 0 && sentBytes < wire.limit()) {
-            timedBytes = wire.limit() - sentBytes;
-            timedDeadlineNanos = deadlineNanos;
-            keep(wire.position(sentBytes));
+        if (sentBytes < wire.limit() && (sentBytes > 0 || tls != null)) {
+            // The kernel is out of memory, or TLS would have to skip a record. Nothing more can be said, not even an
+            // alert.
+            dropOutput();
+            cut();
         }
         return sentBytes > 0;
+    }
+
+    private boolean hasRoomFor(int length) {
+        if (roomBytes < costOf(length)) {
+            roomBytes = thread.tcp.makeRoomToSend(fd, costOf(length));
+        }
+        return roomBytes >= costOf(length);
+    }
+
+    /** The most of the send buffer that a send takes, with the kernel's own records and those of TLS. */
+    private static int costOf(int length) {
+        return length + length / 4 + SEND_OVERHEAD_BYTES;
     }
 
     /** Null if the output has ended. */
@@ -216,6 +228,7 @@ public final class ClientSocket {
         if (outputEnded) {
             return null;
         }
+        roomBytes = Math.max(0, roomBytes - costOf(to - from));
         if (tls == null) {
             return thread.wire(to - from).put(bytes, from, to - from).flip();
         }
@@ -243,18 +256,14 @@ public final class ClientSocket {
         }
     }
 
-    /** Sends what the socket could not take before, unless that is now too late. */
+    /** Sends what the socket could not take before. */
     public void sendUnsent() {
-        if (timedBytes > 0 && System.nanoTime() - timedDeadlineNanos >= 0) {
-            cut();
-        }
         ByteBuf waiting = unsent;
         if (waiting != null) {
             int length = Math.min(waiting.readableBytes(), MOST_RESENT_BYTES);
             ByteBuffer wire = thread.wire(length).limit(length);
             waiting.getBytes(waiting.readerIndex(), wire);
             int sentBytes = sendNow(wire);
-            timedBytes = Math.max(0, timedBytes - sentBytes);
             if (!waiting.skipBytes(sentBytes).discardSomeReadBytes().isReadable()) {
                 unsent = null;
             }
@@ -329,7 +338,6 @@ public final class ClientSocket {
     private void dropOutput() {
         outputEnded = true;
         unsent = null;
-        timedBytes = 0;
     }
 
     /** Keeps it from being dropped to make room for others. */

@@ -24,7 +24,7 @@ class SenderLagTest {
         // The sender starts slowly again, and the socket is empty between its flights.
         for (int flight = 1; flight <= 3; flight++) {
             long at = 300 + (long) flight * roundTripMillis;
-            assertThat(read(at, at, 7 * KIB << flight)).isLessThanOrEqualTo(5L * flight * roundTripMillis / 4);
+            assertThat(read(at, at, (7 * KIB) << flight)).isLessThanOrEqualTo(5L * flight * roundTripMillis / 4);
         }
     }
 

@@ -37,7 +37,8 @@ class DeadlineGuardTest {
 
     @BeforeEach
     void connect() throws Throwable {
-        assumeTrue(kind != Kind.IO_URING || kernelOffersIoUring(), "this kernel is older than 6.0, or forbids io_uring");
+        assumeTrue(
+                kind != Kind.IO_URING || kernelOffersIoUring(), "this kernel is older than 6.0, or forbids io_uring");
         guard = DeadlineGuard.open(kind).orElseThrow();
         var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         receiver = new Socket(server.address().getAddress(), server.address().getPort());
@@ -90,16 +91,20 @@ class DeadlineGuardTest {
         assertThat(receiver.getInputStream().readNBytes(2)).containsExactly(1, 3);
     }
 
-    /** The vector of AIO moves round a ring, which has 127 places on a small machine and 8 for each processor on others. */
+    /** The vector of AIO moves round a ring, of 8 places for each processor and at least 127. */
     @Test
-    void soDoesEachOfManyFreezes() throws IOException {
-        for (int i = 0; i < 600; i++) {
-            long deadline = System.nanoTime() + 200_000;
-            guard.freezeAfterLastCheck(() -> DeadlineGuard.sleepUntil(deadline + 1_000_000));
-            assertThat(send(deadline, 2)).isZero();
+    void soDoesOneAfterManyTimersHaveFired() {
+        try (Arena arena = Arena.ofConfined()) {
+            for (int i = 0; i < 1_200; i++) {
+                long deadline = System.nanoTime() + 200_000;
+                send(deadline, arena.allocate(1));
+                DeadlineGuard.sleepUntil(deadline + 100_000);
+            }
         }
-        assertThat(send(inMillis(60_000), 3)).isEqualTo(1);
-        assertThat(receiver.getInputStream().read()).isEqualTo(3);
+        assertThat(send(inMillis(60_000), 1)).isEqualTo(1);
+        long deadline = inMillis(50);
+        guard.freezeAfterLastCheck(() -> DeadlineGuard.sleepUntil(deadline + 50_000_000));
+        assertThat(send(deadline, 2)).isZero();
     }
 
     @Test
