@@ -25,3 +25,7 @@ A second tester, also a model, found three faults in it.
 - **A bulk edit took four times as long** (`auction_markup_slows_indexing`), since the quick check tried five patterns at every character. It now begins with a class of four rare ones, and the bidder's CPU for 10,000 campaigns fell from 6.5 s to 2.7, against 2.4 before the fix.
 
 Sixteen of 19 new rows of `CreativeTest` failed first. No browser was run; the rows follow the standards.
+
+A third tester, a model too, found four more secure ads that the last release bid with (`secure_markup_refused`): an inline SVG as `encodeURI` writes it, `url.replace(/^http:/, …)`, a script's key `data:`, and a VAST companion whose tag has `%20`.
+The decoded text of an inline URL had been searched beside the raw one, where it should replace it. A regular expression's last slash had counted as a URL's first, any `data:` as a data URL, and every `HTMLResource` as encoded.
+Documents in base64 and the W3C's badges, which did load, now count. Twelve of 16 new rows failed first. Each round of this fix has cost a round of false alarms, so try any further change on real tags first.

@@ -60,6 +60,20 @@ class CreativeTest {
         <img src="data:image/svg+xml,%3Csvg%20xmlns%3Adc%3D%22http%3A%2F%2Fa.b%22%3E"> => true
         <script>write("<!DOCTYPE a SYSTEM \\"http://www.w3.org/TR/a.dtd\\">")</script> => true
         <script>ports={http:cfg.port,https:cfg.tls}</script>                      => true
+        <img src="data:image/svg+xml,%3Csvg%20xmlns=%22http://www.w3.org/2000/svg%22%20d=%221.5%22"> => true
+        <i style="background:url(data:image/svg+xml,%3Cg%20xmlns=%27http://a.b/c%27%3E)">   => true
+        <img src="data:image/svg+xml,%3Ca%20rdf:resource=%22http://purl.org/dc%22%3E">      => true
+        <script>i.src=url.replace(/^http:/,"https:")</script>                     => true
+        <script>i.src=url.replace(/^http:\\/\\//i,"//")</script>                  => true
+        <script>if(/http:/.test(u))u=u.replace(/http:/g,"https:")</script>        => true
+        <script>show({data:1,landing:`http%3A%2F%2Fa.example`})</script>          => true
+        <style>/* http://www.w3.org/TR/CSS21/visuren.html */</style>              => true
+        <iframe src="data:text/html;base64,PGltZyBzcmM9aHR0cHM6Ly9hLmIvYz4=">     => true
+        <iframe src="data:text/html;base64,PGltZ">                                => true
+        <iframe src="data:text/html;base64,PGltZyBzcmM9aHR0cDovL2EuYi9jPg==">     => false
+        <iframe src="data:text/html; charset=utf-8,<img src=http%3A//a.b/c>">     => false
+        <img src="http:/g.example/a.png">                                         => false
+        <img src="http://www.w3.org/Icons/valid-html401">                         => false
         <a href="http://a.example">See http://a.example</a>                       => true
         <img src="https://a.example/r?to=http://a.example">                       => true
         <svg xmlns="http://www.w3.org/2000/svg"></svg><!-- http://a.example -->   => true
@@ -79,6 +93,8 @@ class CreativeTest {
         <HTMLResource><![CDATA[<a href="http://a.example">Go</a>]]></HTMLResource>   => true
         <Tracker url="http://a.example/seen"/>                                       => false
         <HTMLResource>%3Cimg src=http%3A//a.example/a%3E</HTMLResource>              => false
+        <HTMLResource><![CDATA[<img src="https://a.b/?n=a%20b&u=http%3A//a.b">]]></HTMLResource> => true
+        <Extension type="http://a.example/kind"/>                                    => true
         <UniversalAdId idRegistry="http://www.ad-id.org">1</UniversalAdId>           => true
         <ClickThrough><![CDATA[http://a.example]]></ClickThrough>                    => true
         """)

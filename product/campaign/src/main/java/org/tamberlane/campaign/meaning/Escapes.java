@@ -1,5 +1,7 @@
 package org.tamberlane.campaign.meaning;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -16,7 +18,13 @@ final class Escapes {
     private static final Pattern IN_URL = Pattern.compile("%([0-7]\\p{XDigit})");
 
     private static final Pattern STYLE_URL = Pattern.compile("(?i)url\\([^)]*+|@import[^;]*+");
-    private static final Pattern INLINE_URL = Pattern.compile("(?i)(?:data|javascript):[^\"]*+");
+    private static final Pattern INLINE_URL =
+            Pattern.compile("(?i)(?:data:(?:[a-z]++/[\\w.+-]++)?(?:;[\\w =-]{0,99}+)*+,|javascript:)[^\"]*+");
+
+    /** Fonts and images load nothing. */
+    private static final Pattern BASE64_DOCUMENT = Pattern.compile(
+            "(?i)data:(?:text/|application/(?:x-)?java|application/xhtml)[^,]{0,99}?;base64,([a-z\\d+/]*+)");
+
     private static final Pattern DECODER = Pattern.compile("unescape|decodeURI");
 
     /** A string that a script passes to a decoder, or that is encoded from its start and may be passed later. */
@@ -33,9 +41,9 @@ final class Escapes {
         String html = Parser.unescapeEntities(text, true);
         String script = ofScript(html);
         return Stream.of(
-                        Stream.of(script),
-                        parts(STYLE_URL, html).map(Escapes::ofStyle),
-                        parts(INLINE_URL, script).map(Escapes::ofUrl),
+                        Stream.of(ofInlineUrls(script)),
+                        parts(STYLE_URL, html).map(Escapes::ofStyle).map(Escapes::ofInlineUrls),
+                        BASE64_DOCUMENT.matcher(script).results().map(found -> ofBase64(found.group(1))),
                         parts(ENCODED_STRING, DECODER.matcher(script).find() ? script : "")
                                 .map(Escapes::ofUrl))
                 .flatMap(Function.identity());
@@ -43,6 +51,16 @@ final class Escapes {
 
     static String ofUrl(String text) {
         return replace(IN_URL, text, escape -> character(escape.group(1), 16));
+    }
+
+    private static String ofInlineUrls(String text) {
+        return replace(INLINE_URL, text, url -> ofUrl(url.group()));
+    }
+
+    /** One digit alone after the last whole group holds no byte. */
+    private static String ofBase64(String digits) {
+        String whole = digits.substring(0, digits.length() - (digits.length() % 4 == 1 ? 1 : 0));
+        return new String(Base64.getDecoder().decode(whole), StandardCharsets.UTF_8);
     }
 
     private static String ofScript(String text) {

@@ -24,23 +24,31 @@ public final class HttpLoads {
     private static final String HOST = "[\\w-]++\\.\\w";
     private static final String REST = "(?:[^\\s\"'`<>(),]|,(?!http))*+";
 
+    private static final String NAME_ATTRIBUTE = "(?:xmlns(?::\\w++)?|rdf:\\w++)=";
+
+    /** Not the one that ends a regular expression. */
+    private static final String SLASH = "[\\\\/](?![gimsuy]{0,6}+(?:\\s{0,9}+[,);]|\\.(?:test|exec)\\())";
+
     /**
      * An https URL and a name space are matched too, so that they and their queries are passed over. A browser needs no
      * slash before a host, but neither does a script's {@code {http:a.b}}, so such a URL must begin a value or have a path.
      */
-    private static final Pattern URL = Pattern.compile("(?i)(?:xmlns(?::\\w++)?=[\"']" + HTTP + ":|" + HTTP + "s?:"
-            + BREAKS + "(?:[\\\\/]|" + HOST + "[\\w.-]*+/)|(?<![^\"'`(=])\\s{0,9}+" + HTTP + "s?:" + HOST + ")" + REST);
+    private static final Pattern URL =
+            Pattern.compile("(?i)(?:" + NAME_ATTRIBUTE + "[\"']" + HTTP + ":|(?<!/\\^)" + HTTP
+                    + "s?:" + BREAKS + "(?:" + SLASH + "|" + HOST + "[\\w.-]*+/)|(?<![^\"'`(=])\\s{0,9}+" + HTTP + "s?:"
+                    + HOST + ")"
+                    + REST);
 
-    /** The W3C's addresses are mostly names, of name spaces and document types. */
-    private static final Pattern NOT_LOADED = Pattern.compile(
-            "(?is)xmlns.*|" + HTTP + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?:[^.]*|.*\\.(?:dtd|xsd)\\\\*)");
+    /** The W3C's addresses are mostly names, of name spaces, document types and standards. */
+    private static final Pattern NOT_LOADED = Pattern.compile("(?is)" + NAME_ATTRIBUTE + ".*|" + HTTP
+            + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?!.?Icons)(?:[^.]*|.*\\.(?:dtd|xsd|html(?:#.*)?)\\\\*)");
 
     /** Spares nearly all markup from being parsed. It begins with a rare character, which makes it quick. */
     private static final Pattern SUSPECT =
-            Pattern.compile("[:%&\\\\](?i:(?<=tp:|[\\t\\n\\r]:|[\\t\\n\\r]p:|[htp]\\\\|p&|p%)"
+            Pattern.compile("[:%&\\\\](?i:(?<=tp:|[\\t\\n\\r]:|[\\t\\n\\r]p:|[htp]\\\\|p&|p%)|(?<=data:)(?:text|app)"
                     + "|(?<=%)[4-7][048]|(?<=&)(?:amp;)*+(?:#|Tab;|NewLine;)|(?<=\\\\)[0-7uxhp])");
 
-    private static final Set<String> VAST_NAMES = Set.of("idregistry", "authority", "vendor");
+    private static final Set<String> VAST_NAMES = Set.of("idregistry", "authority", "vendor", "type");
     private static final Set<String> TEXT_ATTRIBUTES = Set.of("alt", "title", "onclick", "itemtype", "cite");
     private static final Set<String> VAST_TEXTS = Set.of("adtitle", "description", "advertiser", "adsystem", "alttext");
 
@@ -92,11 +100,14 @@ public final class HttpLoads {
                             && !VAST_NAMES.contains(each.getKey().toLowerCase(Locale.ROOT)))
                     .flatMap(each -> inText(each.getValue()));
             return Stream.concat(
-                    attributes,
-                    name.equals("htmlresource")
-                            ? inHtml(element.childrenSize() == 0 ? Escapes.ofUrl(element.wholeText()) : element.html())
-                            : inText(element.ownText()));
+                    attributes, name.equals("htmlresource") ? inHtml(markupOf(element)) : inText(element.ownText()));
         });
+    }
+
+    /** Players decode one that is percent-encoded as a whole. */
+    private static String markupOf(Element htmlResource) {
+        String markup = htmlResource.childrenSize() == 0 ? htmlResource.wholeText() : htmlResource.html();
+        return markup.contains("<") ? markup : Escapes.ofUrl(markup);
     }
 
     private static Stream<String> inText(String text) {
