@@ -26,7 +26,29 @@ A sender who is still waiting has the edit made all the same, on a second try. W
 **Test.** `GivenUpEditsTest`, `StalledNodeTest`, `OrderedEditsTest` and `ConsoleTest.aClickThatIsHeldUpDoesNotUndoLaterOnes`.
 
 **Cost.** Format 6 adds about 8 bytes to an edit. Each write that loosens takes a turn of the web thread, and a raise that races with another write takes a second commit. So does the first try at a replica that is over 1 s behind.
-A client that half-closes gets 503 for such writes, and an import stops when its client leaves. After a stall of 1 s they get 503 for half a second. Speed was not measured.
+An import stops when its client has left and 2 s have passed. After a stall of 1 s they get 503 for half a second. Speed was not measured.
 
-**Still possible.** An edit that is already on its way can land within 1 s of ledger time, or longer on a second try. It can then undo a confirmation that changed nothing, or a new price, and on a second try any cut.
-And no node can tell that a sender has left if a proxy or the network holds the request back and keeps the connection open.
+## Clients that half-close
+
+That fix refused every write that loosens from a client that shuts its sending half and waits, as `nc` does. b6e10370 made those.
+
+**No rule can give both.** Take two runs. In one, a pause is confirmed, and then a client sends a resume, half-closes and waits. In the other a client sends the resume and closes, the network holds both back, and then the pause is confirmed.
+The node reads the same bytes and the same end of stream at the same moment. The first must be made, and the second must not. Ordering an edit by what its node had seen on arrival makes both, and undoes the pause.
+
+**So the refusal was narrowed to where the runs can differ.** A closed socket's data is resent for about 100 s at most. Each replica keeps, outside its snapshot, when each of a campaign's five parts was last set (`LastSet`).
+A write whose connection is closed is made if it alters no part that was set in the last 2 minutes, by a replica that has caught up, and within 2 s of its arrival. A replica that has loaded a snapshot takes everything as set then.
+
+- Marking only cuts was rejected: a given-up raise to $9,000 would have replaced a confirmed raise to $200.
+- An edit that changes nothing is logged as a read, so a read marks every part. A lagging node's own read then blocked the edit that it was planning, so it catches up first.
+- The unchanged rows of an import leave no mark. That is why a long import still ends when its client leaves, and why a node that stood still refuses all that loosens.
+- Writing the answer's first bytes would draw a reset from a socket that is really closed. But a proxy acknowledges them itself, and the status line has only nine bytes to spend. It was not tried.
+
+`GivenUpEditsTest` had six cases fail first, and `edits_half_closed_refused` passes. It costs 24 bytes a campaign, and 56 more once it is edited.
+
+## Still possible
+
+Each has a test whose name starts with `knownIssue`.
+
+- An edit that is already on its way can land within 1 s of ledger time, or longer on a second try. It can then undo a confirmation that changed nothing, or a new price, and on a second try any cut.
+- No node can tell that a sender has left if a proxy holds the request back and keeps the connection open. For the same reason a cut that lay in a frozen node is made: refusing it would fail a sender who waits, and making it spends nothing.
+- A raise that races with a cut takes a second commit. The log can't ask whether its sender still waits, so it must come back to the node that can.

@@ -2,6 +2,7 @@ package org.tamberlane.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.KnownIssues.expectToFail;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import java.io.BufferedReader;
@@ -58,13 +59,7 @@ class GivenUpEditsTest extends ApiTest {
     void oneThatIsReadOnlyAfterItsSenderLeftUndoesNoCut(Request request) throws IOException {
         api.patch("a", CUT).expect(200);
         shard.catchUp();
-        var awake = new CompletableFuture<Boolean>();
-        api.awake = awake;
-        try (Socket socket = send(request)) {
-            socket.shutdownOutput();
-            awake.complete(true);
-            assertThat(status(socket)).isEqualTo(503);
-        }
+        assertThat(sendHalfClosed(request)).isEqualTo(503);
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
@@ -161,6 +156,87 @@ class GivenUpEditsTest extends ApiTest {
             assertThat(status(socket)).isEqualTo(503);
         }
         assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneThatUndoesNothingIsMadeThoughItsSenderHasShutItsHalf(Request request) throws IOException {
+        assertThat(sendHalfClosed(request)).isEqualTo(200);
+        assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("2");
+    }
+
+    @Test
+    void soIsOneOfAnotherSettingOrOfOneThatWasSetLongAgo() throws IOException {
+        api.patch("a", CUT).expect(200);
+        assertThat(sendHalfClosed(patch("{\"bid_cpm\": 9}"))).isEqualTo(200);
+        assertThat(sendHalfClosed(patch("{\"pacing\": \"asap\", \"time_zone\": \"Asia/Tokyo\"}")))
+                .isEqualTo(200);
+        assertThat(sendHalfClosed(patch("{\"time_zone\": \"Europe/Paris\"}"))).isEqualTo(503);
+
+        passSeconds(119);
+        assertThat(sendHalfClosed(patch("{\"daily_budget\": 900}"))).isEqualTo(503);
+        passSeconds(2);
+        shard.catchUp();
+        assertThat(sendHalfClosed(patch("{\"daily_budget\": 900}"))).isEqualTo(200);
+    }
+
+    @Test
+    void soIsOneAtANodeThatHasYetToHearOfItsCampaign() throws IOException {
+        api.put(campaign("b")).expect(201);
+        assertThat(sendHalfClosed(new Request("PATCH /v1/campaigns/b", "application/json", "{\"bid_cpm\": 9}")))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aResumeThatIsReadOnlyAfterItsSenderLeftUndoesNoPauseThatChangedNothing() throws IOException {
+        api.patch("a", CUT).expect(200);
+        passSeconds(200);
+        api.patch("a", CUT).expect(200);
+
+        assertThat(sendHalfClosed(patch("{\"status\": \"active\"}"))).isEqualTo(503);
+    }
+
+    @Test
+    void knownIssueAHalfClosedResumeOfARecentPauseIsRefused() throws IOException {
+        api.patch("a", CUT).expect(200);
+        int status = sendHalfClosed(patch("{\"status\": \"active\"}"));
+
+        expectToFail(() -> assertThat(status).isEqualTo(200));
+    }
+
+    @Test
+    void knownIssueAResumeOnItsWayUndoesAPauseThatChangedNothing() throws IOException {
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        giveUpAtTheFirstWrite(
+                patch("{\"status\": \"active\"}"), () -> api.patch("a", CUT).expect(200));
+        String stored = stored();
+
+        expectToFail(() -> assertThat(stored).isEqualTo("5.00 paused"));
+    }
+
+    @Test
+    void knownIssueACutDelaysARaiseByOneCommit() {
+        api.patch("a", CUT).expect(200);
+        shard.submitted.clear();
+        api.patch("a", "{\"daily_budget\": 900}").expect(200);
+
+        expectToFail(() -> assertThat(shard.submitted).hasSize(1));
+    }
+
+    private static Request patch(String body) {
+        return new Request("PATCH /v1/campaigns/a", "application/json", body);
+    }
+
+    /** The node reads it only when its sender has shut its half of the connection. */
+    private int sendHalfClosed(Request request) throws IOException {
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try (Socket socket = send(request)) {
+            socket.shutdownOutput();
+            awake.complete(true);
+            return status(socket);
+        }
     }
 
     /** Returns the status that the request gets in the end. */

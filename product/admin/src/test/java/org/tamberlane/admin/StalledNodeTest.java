@@ -1,6 +1,7 @@
 package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.KnownIssues.expectToFail;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import java.time.Duration;
@@ -30,6 +31,20 @@ class StalledNodeTest extends ApiTest {
 
         api.nanos.addAndGet(Duration.ofMillis(600).toNanos());
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
+    }
+
+    @Test
+    void knownIssueACutThatItHeldUpUndoesALaterRaise() {
+        MemoryShard shard = api.shardOf("a");
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            api.patch("a", "{\"daily_budget\": 900}").expect(200);
+            api.nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        };
+        api.patch("a", "{\"daily_budget\": 5}");
+        String budget = api.get("/v1/campaigns/a").text("daily_budget");
+
+        expectToFail(() -> assertThat(budget).isEqualTo("900.00"));
     }
 
     @Test

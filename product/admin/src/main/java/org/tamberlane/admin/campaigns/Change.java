@@ -1,6 +1,7 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -49,17 +50,29 @@ record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWri
 
     /** Whether it only creates, or only tightens {@link Limits}. */
     boolean isHarmless() {
-        if (before == null) {
-            return true;
+        return before == null || (Limits.of(after).looserThan(Limits.of(before)).isEmpty() && keepsTheRest(before));
+    }
+
+    /** The parts of the stored campaign that it alters. */
+    Set<Merge.Part> parts() {
+        Set<Merge.Part> parts = EnumSet.noneOf(Merge.Part.class);
+        if (before != null) {
+            parts.addAll(Limits.of(after).otherThan(Limits.of(before)));
+            if (!keepsTheRest(before)) {
+                parts.add(Merge.Part.REST);
+            }
         }
+        return parts;
+    }
+
+    private boolean keepsTheRest(PackedCampaign stored) {
         Campaign wanted = after.outline();
-        Campaign tightened = before.outline()
+        Campaign limited = stored.outline()
                 .withStatus(wanted.status())
                 .withDailyBudget(wanted.dailyBudget())
                 .withTotalBudget(wanted.totalBudget())
-                .withOffer(before.outline().offer().withBidCpm(wanted.offer().bidCpm()));
-        return Limits.of(after).looserThan(Limits.of(before)).isEmpty()
-                && before.withOutline(tightened).sameSettings(after);
+                .withOffer(stored.outline().offer().withBidCpm(wanted.offer().bidCpm()));
+        return stored.withOutline(limited).sameSettings(after);
     }
 
     /** How it treats the writes that come between its plan and its commit. */

@@ -90,6 +90,11 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     private Written attempt(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
         Change change = planQuickly(plan);
+        if (change == null && shard.hearsLeader() && !writer.sender().isSurelyWaiting()) {
+            // A read through the log would count as a recent edit, and stand in this one's way.
+            shard.catchUp();
+            change = planQuickly(plan);
+        }
         boolean overtaken = false;
         for (long start = System.nanoTime(); ; checkPatience(start)) {
             if (change == null) {

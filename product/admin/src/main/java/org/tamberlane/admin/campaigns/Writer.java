@@ -2,14 +2,18 @@ package org.tamberlane.admin.campaigns;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.campaigns.Change.Manner;
 import org.tamberlane.admin.http.Sender;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Freshness;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.state.CampaignBook;
 
 /** Takes one call's changes to the log, where they can commit only soon after their sender was last seen waiting. */
 record Writer(Sender sender, boolean refusesSteep) {
@@ -18,6 +22,9 @@ record Writer(Sender sender, boolean refusesSteep) {
 
     /** A slow ledger gets longer with each attempt, up to the time that a commit is waited for. */
     private static final long MOST_FRESH_MILLIS = 10_000;
+
+    /** Longer than Linux goes on sending what was written to a socket that has been closed. */
+    private static final long RECENT_MILLIS = 120_000;
 
     String actor() {
         return sender.actor();
@@ -34,7 +41,7 @@ record Writer(Sender sender, boolean refusesSteep) {
         long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         long freshMillis = FRESH_MILLIS;
         for (long startNanos = System.nanoTime(); ; Editor.checkPatience(startNanos)) {
-            Manner manner = manner(harmless, overtaken);
+            Manner manner = manner(harmless, overtaken, () -> undoNothingRecent(shard, changes));
             var edit = new Command.Edit(
                             actor(),
                             changes.stream()
@@ -54,11 +61,24 @@ record Writer(Sender sender, boolean refusesSteep) {
     }
 
     /** Throws if the changes must not go on. */
-    private Manner manner(boolean harmless, boolean overtaken) {
+    private Manner manner(boolean harmless, boolean overtaken, BooleanSupplier undoNothingRecent) {
         if (overtaken && sender.isSurelyWaiting()) {
             return Manner.OVERRIDES;
         }
-        sender.requireWaiting(harmless);
+        sender.requireWaiting(harmless, undoNothingRecent);
         return overtaken && harmless ? Manner.TIGHTENS : Manner.YIELDS;
+    }
+
+    private static boolean undoNothingRecent(Shard shard, List<Change> changes) {
+        shard.catchUp();
+        return changes.stream().noneMatch(change -> {
+            Set<Merge.Part> parts = change.parts();
+            return shard.read(books -> {
+                CampaignBook book =
+                        books.state().campaignsById().get(change.after().id());
+                long sinceMillis = books.state().timeline().ledgerMillis() - RECENT_MILLIS;
+                return book != null && book.lastSet().anySince(parts, sinceMillis);
+            });
+        });
     }
 }

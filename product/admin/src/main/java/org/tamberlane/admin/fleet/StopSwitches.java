@@ -64,7 +64,7 @@ public final class StopSwitches {
 
     /** For a stop, which is held without waiting for the books, and for a start in a format that has no numbers. */
     private List<Stops> turnEach(Switch turn, Sender sender) {
-        sender.requireWaiting(turn.stopped());
+        sender.requireWaiting(turn.stopped(), () -> false);
         Map<Shard, List<Turn>> numbered = new HashMap<>();
         onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
             if (result instanceof Result.Turned(List<Turn> turns)) {
@@ -80,7 +80,7 @@ public final class StopSwitches {
     private List<Stops> start(Switch turn, Sender sender) {
         Map<Shard, List<Turn>> before = onEvery(shard -> submit(shard, new Command.CopyTurns(List.of())));
         Map<Turn.Id, Turn> known = level(before);
-        sender.requireWaiting(false);
+        sender.requireWaiting(false, () -> false);
         Turn last = known.get(turn.id());
         Shard first = shards.all().getFirst();
         boolean endsOwnStops = turn.scope() == Switch.Scope.EVERYTHING

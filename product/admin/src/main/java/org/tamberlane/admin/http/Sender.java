@@ -1,6 +1,7 @@
 package org.tamberlane.admin.http;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.tamberlane.admin.UnavailableException;
 
 /**
@@ -8,8 +9,8 @@ import org.tamberlane.admin.UnavailableException;
  * given up, that could be something which they, or others, have had confirmed since.
  */
 public final class Sender {
-    /** A cut is made within this long of its arrival, whether or not anyone waits. */
-    private static final long CUT_NANOS = Duration.ofSeconds(2).toNanos();
+    /** An edit is made within this long of its arrival, whether or not anyone waits. */
+    private static final long TAKING_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final Call call;
     private final Stalls stalls;
@@ -34,17 +35,23 @@ public final class Sender {
      * Throws unless the write may go on. Ask after reading what it would override.
      *
      * @param harmless it only creates, cuts, pauses or stops
+     * @param undoesNothingRecent it alters nothing that was set while the network may have held it back
      */
-    public void requireWaiting(boolean harmless) {
-        if (harmless && stalls.nowNanos() - readNanos < CUT_NANOS && !stalls.heldUp(readNanos)) {
+    public void requireWaiting(boolean harmless, BooleanSupplier undoesNothingRecent) {
+        if (harmless && hasJustArrived()) {
             return;
         }
-        if (call.request().hasClientLeft()) {
+        // One that has only shut its sending half looks the same, and is waiting.
+        if (call.request().hasClientLeft() && !(hasJustArrived() && undoesNothingRecent.getAsBoolean())) {
             throw new UnavailableException("the caller has closed its connection, so the edit was given up");
         }
         // A proxy, or a broken network, keeps a connection open that the sender has left.
         if (!harmless && stalls.heldUp(readNanos)) {
             throw new UnavailableException("this node stood still, so the edit may be older than others");
         }
+    }
+
+    private boolean hasJustArrived() {
+        return stalls.nowNanos() - readNanos < TAKING_HOLD_NANOS && !stalls.heldUp(readNanos);
     }
 }

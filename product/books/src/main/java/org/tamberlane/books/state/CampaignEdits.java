@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
@@ -21,7 +22,7 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
         }
         campaigns.zones.learn(edit.zones());
         List<WriteOutcome> written = new ArrayList<>();
-        edit.writes().forEach(write -> written.add(write(edit.actor(), write)));
+        edit.writes().forEach(write -> written.add(noted(write, write(edit.actor(), write))));
         if (written.size() > 1) {
             // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
             written.replaceAll(outcome -> outcome.with(null));
@@ -61,6 +62,24 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
         }
         WriteOutcome outcome = campaigns.write(actor, new CampaignWrite(wanted, before.version()));
         return write.basedOnVersion() == before.version() ? outcome : outcome.with(book.packed());
+    }
+
+    /** A read counts as setting everything, as it may be all that is logged of an edit that changes nothing. */
+    private WriteOutcome noted(CampaignWrite write, WriteOutcome outcome) {
+        CampaignBook book = campaigns.byId().get(write.campaign().id());
+        if (book == null || !outcome.stored()) {
+            return outcome;
+        }
+        Merge merge = write.merge();
+        if (outcome.kind() == WriteOutcome.Kind.CREATED) {
+            book.lastSet().noteCreation();
+        } else {
+            book.lastSet()
+                    .note(
+                            merge == null || write.isRead() ? EnumSet.allOf(Merge.Part.class) : merge.parts(),
+                            timeline.ledgerMillis());
+        }
+        return outcome;
     }
 
     private boolean isOrdered() {
