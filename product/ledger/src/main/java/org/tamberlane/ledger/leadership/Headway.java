@@ -16,6 +16,9 @@ final class Headway {
     /** A thread that computes is busy and not stuck, unless it goes on for 10 s. */
     private static final int STALLS_IN_A_ROW = 67;
 
+    /** Or unless it has had this much of a processor, which a starved one takes longer to get. */
+    private static final long SPIN_NANOS = Duration.ofMillis(2_700).toNanos();
+
     private static final long BUSY_NANOS = INTERVAL.toNanos() / 100;
 
     enum Verdict {
@@ -44,6 +47,8 @@ final class Headway {
     private int slowWrites;
     private int stalls;
     private int blocked;
+    private long samples;
+    private long spunNanos;
 
     Headway(Sample first) {
         last = first;
@@ -58,15 +63,18 @@ final class Headway {
         boolean stalled = (writesTrail && now.durable == last.durable)
                 || applyingTrails
                 || (sameTick && now.applied >= now.committed);
-        boolean busy = now.applyingCpuNanos - last.applyingCpuNanos >= BUSY_NANOS
-                || (sameTick && now.tickCpuNanos - last.tickCpuNanos >= BUSY_NANOS);
+        long cpuNanos = Math.max(
+                now.applyingCpuNanos - last.applyingCpuNanos, sameTick ? now.tickCpuNanos - last.tickCpuNanos : 0);
+        // Taking office can be long work, which any successor would have to do again.
+        boolean takesOffice = ++samples <= STALLS_IN_A_ROW;
 
         slowWrites = writesTrail ? slowWrites + 1 : 0;
         stalls = stalled ? stalls + 1 : 0;
-        blocked = stalled && !busy ? blocked + 1 : 0;
+        blocked = stalled && cpuNanos < BUSY_NANOS ? blocked + 1 : 0;
+        spunNanos = stalled && !takesOffice ? spunNanos + cpuNanos : 0;
         owedIndex = applyingTrails ? owedIndex : now.appliedElsewhere;
         last = now;
-        if (blocked >= BLOCKED_IN_A_ROW || stalls >= STALLS_IN_A_ROW) {
+        if (blocked >= BLOCKED_IN_A_ROW || stalls >= STALLS_IN_A_ROW || spunNanos >= SPIN_NANOS) {
             return Verdict.STUCK;
         }
         return slowWrites >= SLOW_WRITES_IN_A_ROW ? Verdict.SLOW_DISK : Verdict.FINE;

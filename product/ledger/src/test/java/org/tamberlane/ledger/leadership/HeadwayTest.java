@@ -47,6 +47,30 @@ class HeadwayTest {
     }
 
     @Test
+    void oneThatSpinsHasUnderThreeOnceTheTermIsUnderWay() {
+        long spin = Headway.INTERVAL.toNanos();
+        var fine = new Sample(5, 5, 5, 5, 5, 0, 0, 0);
+        assertThat(firstAt(STUCK, n -> n <= 100 ? fine : new Sample(6, 6, 6, 5, 6, (n - 100) * spin, 1, 0)))
+                .isBetween(115, 120);
+        assertThat(firstAt(STUCK, n -> n <= 100 ? fine : new Sample(5, 5, 5, 5, 5, 0, 1, (n - 100) * spin)))
+                .isBetween(115, 120);
+    }
+
+    /** Expected to fail, as a fix would take under 4 s. */
+    @Test
+    void knownIssueOneThatSpinsAsItTakesOfficeHasTenSeconds() {
+        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * Headway.INTERVAL.toNanos())))
+                .isEqualTo(67);
+    }
+
+    @Test
+    void longTicksThatEndDoNotAddUp() {
+        long spin = Headway.INTERVAL.toNanos();
+        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1 + n / 15, n * spin)))
+                .isEqualTo(NEVER);
+    }
+
+    @Test
     void ticksThatGoOnDoNotHideStuckApplying() {
         assertThat(firstAt(STUCK, n -> new Sample(6, 6, 6, 5, 6, 0, n, n * BUSY)))
                 .isEqualTo(10);
