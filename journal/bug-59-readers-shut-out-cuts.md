@@ -28,3 +28,5 @@ TLS handshakes on the admin and link ports still run on those ports' one thread,
 **Test.** `LimitsTest.aReadTokenCannotFillThePort`, `ConnectionLimitTest`, `WebServerTest.inputWithNoKeyIsHeldToItsShareOfTheThread` and `SharedScrapeTest`.
 
 **Cost.** Callers with no token or a `read` one get about 2,000 calls a second from a port between them, by the pace's own figures. A scrape that follows another at once waits up to 0.2 s.
+
+`ConnectionLimitTest` has a test that is expected to fail for a crowd at the caller's own address, or at hundreds. Until its handshake ends, nothing tells the caller from the crowd, so any rule for whom to drop can pick it.

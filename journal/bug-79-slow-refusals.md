@@ -18,5 +18,8 @@ Both only add refusals. Which holds count as noted, when an edit may be acknowle
 
 **Cost.** One byte on each note, which older builds pass over and never set. A bulk edit is now refused when a ledger is so slow that its node hears no leader for 1.2 s, and no majority in time twice running.
 
-**Not fixed.** If the majority is lost after it has noted the hold, the 503 still takes 0.6 to 1.3 s (`record_slow_refusal`, `admin_slow_503`). Silence can be told from slowness only by waiting, so a shorter wait would refuse more edits on a slow ledger.
-A majority that answers on `link_port` but whose `raft_port` is cut still takes 10 s (read from the code).
+**Raft ports that are cut while the links are whole** also took 10 s, since every replica noted holds. Now a replica with no leader asks its peers' Raft ports twice a second. If too few for a majority have answered within 0.5 s, it marks its notes as a gated one does.
+Refusing after some seconds without a leader would have been simpler, but would fail edits in a long election. `ledger_raft_ports_cut` gets its 503s in 0.37 to 0.41 s, and `ReplicaTest` has the signal. The ledger takes about 1.5 s to notice such a cut.
+
+**Not fixed.** If the majority is lost after it has noted the hold, the 503 still takes 0.6 to 1.3 s (`record_slow_refusal`, `admin_slow_503`). With regions 150 ms apart, a healthy edit at a follower takes three round trips, or over 0.45 s.
+A majority that is lost in the last of them can't be reported within 0.5 s of the request. A bulk edit could be refused sooner after the loss, but then one pause of 0.4 s at two peers would end a large import.

@@ -10,4 +10,4 @@ Dropping the witness mark would have been simpler, but then the node would not c
 
 **Tests.** `ReplicaTest.aLogThatHasLostCommittedEntriesCannotBeVouchedFor`, and `ops_vouch_for_cut_log`.
 
-**Still open.** The commit mark is written every 2 s and not synced. Damage to entries newer than the mark looks like a torn write, and such a log can be vouched for.
+**Still open.** The commit mark is written every 2 s and not synced. Damage to entries newer than the mark looks like a torn write, and such a log can be vouched for. So can an old copy of a disk: only the peers that are down know better, and `vouch` exists to go on without them. `ReplicaTest.knownIssueAnOldCopyCanBeVouchedFor` shows that.

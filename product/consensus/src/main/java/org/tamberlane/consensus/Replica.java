@@ -146,6 +146,15 @@ public final class Replica<R> implements Closeable {
                 .toList();
     }
 
+    /** Whether Raft's calls are known to reach no majority of these members. Ask only while a shard has no leader. */
+    public boolean isCutOffFrom(List<String> members) {
+        long silent = members.stream()
+                .map(probersByPeer::get)
+                .filter(prober -> prober != null && prober.isSilent())
+                .count();
+        return members.size() - silent <= members.size() / 2;
+    }
+
     /** There is a sign that a peer is lost, such as a broken link. */
     public void doubt(String peer) {
         Optional.ofNullable(probersByPeer.get(peer)).ifPresent(Prober::doubt);

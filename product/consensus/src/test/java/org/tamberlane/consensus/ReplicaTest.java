@@ -1,6 +1,7 @@
 package org.tamberlane.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.ALL;
@@ -78,6 +79,19 @@ class ReplicaTest {
                 });
         cluster.assertNothingLost();
         assertThat(fragment).doesNotExist();
+    }
+
+    @Test
+    void replicasWithNoLeaderLearnWhetherTheyReachAMajority() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+
+        cluster.stop("c", "d", "e");
+        await().atMost(PATIENCE).until(() -> cluster.isCutOff("a") && cluster.isCutOff("b"));
+
+        cluster.start("c");
+        await().atMost(PATIENCE).until(() -> !cluster.isCutOff("a") && !cluster.isCutOff("b"));
     }
 
     @Test
@@ -282,6 +296,26 @@ class ReplicaTest {
 
         cluster.commit(10, 4);
         cluster.assertNothingLost();
+    }
+
+    /** Expected to fail, as a fix would refuse. Nothing on the copy, or at a peer in reach, shows that it is old. */
+    @Test
+    void knownIssueAnOldCopyCanBeVouchedFor() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop("a");
+        AutoCloseable rollBack = cluster.copyDisk("a");
+        cluster.start("a");
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop(ALL);
+        rollBack.close();
+        cluster.start("a");
+
+        assertThatCode(() -> cluster.log("a").vouch())
+                .as("a known issue is fixed")
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -141,6 +141,10 @@ final class TestCluster implements AutoCloseable {
         return replicas.get(name).log(0);
     }
 
+    boolean isCutOff(String name) {
+        return replicas.get(name).isCutOffFrom(List.of(ALL));
+    }
+
     Numbers state(String name) {
         return states.get(name);
     }

@@ -15,6 +15,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -44,6 +46,7 @@ class QuorumTest {
     private FeedPosition applied = FeedPosition.START;
     private @Nullable String leader;
     private boolean ticksWithQueries = true;
+    private long noteDelayMillis;
     private int queries;
     private long nowNanos;
     /** When the broker last renewed through the log. */
@@ -264,6 +267,50 @@ class QuorumTest {
         assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEditOutlastsAShortPauseOfItsNode(boolean cuts) {
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.allowLateHold(!cuts, nowNanos);
+        edit.propose(100, cuts, nowNanos);
+        nowNanos += 600 * MILLI;
+        replicas.get("a").tick(nowNanos);
+
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.WAIT);
+        assertThat(stepsIn(edit, 2_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void anEditThatCutsNothingWaitsForAMajorityThatAnswersLate() {
+        PendingEdit edit = arriveWhileAnswersTake(1_500);
+        edit.allowLateHold(true, nowNanos);
+        edit.propose(100, false, nowNanos);
+
+        assertThat(stepsIn(edit, 1_400)).containsOnly(Step.WAIT);
+        assertThat(stepsIn(edit, 2_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void itIsStillRefusedWithinHalfASecondOfLosingItsMajority() {
+        PendingEdit earlier = arrive(EditScope.campaign(CAMPAIGN));
+        assertThat(stepsIn(earlier, 1_000)).doesNotContain(Step.NO_MAJORITY);
+        carries = within("a", "b");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.allowLateHold(true, nowNanos);
+        edit.propose(100, false, nowNanos);
+
+        assertThat(stepsIn(edit, 500)).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);
+    }
+
+    /** Expected to fail, as a fix would have the cut sent. It could then not take hold within 2 s. */
+    @Test
+    void knownIssueACutIsRefusedByAMajorityThatAnswersLate() {
+        PendingEdit edit = arriveWhileAnswersTake(600);
+        edit.propose(100, true, nowNanos);
+
+        assertThat(stepsIn(edit, 400)).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);
+    }
+
     @Test
     void aReplicaAtItsGateMakesNoMajorityForAnEdit() {
         gated = Set.of("c");
@@ -332,6 +379,17 @@ class QuorumTest {
         return new PendingEdit(replicas.get("a"), scope, () -> {}, nowNanos);
     }
 
+    private PendingEdit arriveWhileAnswersTake(long millis) {
+        noteDelayMillis = millis;
+        PendingEdit earlier = arrive(EditScope.campaign(CAMPAIGN));
+        for (long passed = 0; passed <= millis; passed += 100) {
+            run(100);
+            replicas.get("a").tick(nowNanos);
+        }
+        earlier.close(nowNanos);
+        return arrive(EditScope.campaign(CAMPAIGN));
+    }
+
     /** Ticks the edit's replica as its node would, and stops at a refusal. */
     private List<Step> stepsIn(PendingEdit edit, long millis) {
         List<Step> steps = new ArrayList<>();
@@ -387,8 +445,19 @@ class QuorumTest {
         if (message instanceof Message.PermitVote vote && carries.test(from, to)) {
             inFlight.add(() -> poll.hear(from, vote, nowNanos));
         } else if (replicas.containsKey(to) && carries.test(from, to)) {
-            inFlight.add(() -> replicas.get(to).receive(from, message, nowNanos));
+            long delayMillis = message instanceof Message.HoldNoted ? noteDelayMillis : 0;
+            deliverAt(nowNanos + delayMillis * MILLI, () -> replicas.get(to).receive(from, message, nowNanos));
         }
+    }
+
+    private void deliverAt(long dueNanos, Runnable delivery) {
+        inFlight.add(() -> {
+            if (nowNanos >= dueNanos) {
+                delivery.run();
+            } else {
+                deliverAt(dueNanos, delivery);
+            }
+        });
     }
 
     private void run(long millis) {

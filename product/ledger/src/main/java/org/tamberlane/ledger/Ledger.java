@@ -104,7 +104,7 @@ public final class Ledger implements Service {
             var log = replica.log(state.shard());
             var leader = new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
             leader.start(onFailure);
-            var endpoint = new ShardEndpoint(node, state.shard(), log, leader, peers, inbound, startNanos);
+            var endpoint = new ShardEndpoint(node, state.shard(), replica, leader, peers, inbound, startNanos);
             endpoints.add(endpoint);
             var shard = new HostedShard(self.name(), state, log, leader, peers, endpoint);
             shards.add(shard);

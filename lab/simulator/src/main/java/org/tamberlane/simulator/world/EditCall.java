@@ -46,6 +46,7 @@ final class EditCall {
     void poll() {
         if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
+            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()), node.clockNanos());
             edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {

@@ -2,6 +2,7 @@ package org.tamberlane.books.leader;
 
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
@@ -30,6 +31,22 @@ public final class HoldPlan {
                         : EditScope.BULK;
             default -> EditScope.NOTHING;
         };
+    }
+
+    /** Whether it stops anything or lowers a budget, or may do so for all that these books know. */
+    public static boolean mayCut(Command command, ShardState state) {
+        if (!(command instanceof Command.Edit edit)) {
+            return scopeOf(command, state.campaignNumbers()).equals(EditScope.STOP_SWITCH);
+        }
+        return edit.writes().stream().anyMatch(write -> {
+            if (write.isRead() || write.basedOnVersion() == CampaignWrite.ABSENT) {
+                return false;
+            }
+            CampaignBook book = state.campaignsById().get(write.campaign().id());
+            return book == null
+                    || book.terms().version() < write.basedOnVersion()
+                    || Limits.of(write.campaign()).recalls(Limits.of(book.packed()));
+        });
     }
 
     /** Whether a single write seems to recall money. Books that are behind can only make its hold slower to act. */

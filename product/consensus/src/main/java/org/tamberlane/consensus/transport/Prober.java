@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +18,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Gate;
@@ -31,6 +33,10 @@ public final class Prober implements AutoCloseable {
     private static final Duration WHILE_POLLING = Duration.ofMillis(150);
     private static final Duration WHILE_UNREACHABLE = Duration.ofMillis(500);
     private static final Duration AT_REST = Duration.ofSeconds(10);
+
+    /** Several round trips to the furthest replica. */
+    private static final Duration SILENCE = Duration.ofMillis(500);
+
     private static final int TIMEOUTS_BEFORE_REDIAL = 2;
 
     private final RaftPeerId self;
@@ -42,6 +48,10 @@ public final class Prober implements AutoCloseable {
     private final Set<Class<?>> loggedCauses = new HashSet<>();
     private int timeouts;
     private volatile boolean reachable;
+
+    /** When the first question since the peer's last answer was asked. */
+    private volatile @Nullable Long awaitedNanos;
+
     private volatile boolean closed;
 
     Prober(String self, String peer, Collection<ShardGuard> guards, Peer connections) {
@@ -54,6 +64,12 @@ public final class Prober implements AutoCloseable {
 
     public boolean isReachable() {
         return reachable;
+    }
+
+    /** Whether it has left a question unanswered. It is asked often while any shard is without a leader. */
+    public boolean isSilent() {
+        Long sinceNanos = awaitedNanos;
+        return sinceNanos != null && System.nanoTime() - sinceNanos >= SILENCE.toNanos();
     }
 
     /** Asks at once, and takes the peer for unreachable until it answers. */
@@ -72,7 +88,7 @@ public final class Prober implements AutoCloseable {
         try {
             while (!closed) {
                 probeShards();
-                var _ = doubts.tryAcquire(pause().toMillis(), TimeUnit.MILLISECONDS);
+                rest();
                 doubts.drainPermits();
             }
         } catch (InterruptedException _) {
@@ -80,12 +96,27 @@ public final class Prober implements AutoCloseable {
         }
     }
 
+    private void rest() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        for (long leftNanos = pause().toNanos();
+                leftNanos > 0;
+                leftNanos = startNanos + pause().toNanos() - System.nanoTime()) {
+            if (doubts.tryAcquire(Math.min(leftNanos, WHILE_UNREACHABLE.toNanos()), TimeUnit.NANOSECONDS)) {
+                return;
+            }
+        }
+    }
+
+    private boolean lacksALeader() {
+        return guards.stream().anyMatch(ShardGuard::lacksLeader);
+    }
+
     private Duration pause() {
         if (guards.stream().anyMatch(guard -> guard.stage() == Gate.Stage.POLLING)) {
             return WHILE_POLLING;
         }
         boolean open = guards.stream().allMatch(guard -> guard.stage() == Gate.Stage.OPEN);
-        return open && reachable ? AT_REST : WHILE_UNREACHABLE;
+        return open && reachable && !lacksALeader() ? AT_REST : WHILE_UNREACHABLE;
     }
 
     private void probeShards() throws InterruptedException {
@@ -93,7 +124,13 @@ public final class Prober implements AutoCloseable {
             List<ShardGuard> waiting = guards.stream()
                     .filter(guard -> guard.stage() != Gate.Stage.OPEN)
                     .toList();
-            probe(waiting.isEmpty() ? List.copyOf(guards) : waiting);
+            // An election needs the processors more than all shards need asking.
+            probe(
+                    waiting.isEmpty()
+                            ? guards.stream()
+                                    .limit(lacksALeader() ? 1 : guards.size())
+                                    .toList()
+                            : waiting);
             connections.prepareToLead();
             timeouts = 0;
             reachable = true;
@@ -114,7 +151,9 @@ public final class Prober implements AutoCloseable {
 
     /** If the first is answered, the rest go at once: one by one, many shards would take many seconds. */
     private void probe(List<ShardGuard> shards) throws IOException, InterruptedException {
+        awaitedNanos = Objects.requireNonNullElseGet(awaitedNanos, System::nanoTime);
         probe(shards.getFirst());
+        awaitedNanos = null;
         List<Callable<Void>> rest = shards.stream()
                 .skip(1)
                 .<Callable<Void>>map(guard -> () -> {

@@ -114,6 +114,11 @@ public final class ShardGuard {
         return Duration.ofNanos(System.nanoTime() - appendedNanos);
     }
 
+    boolean lacksLeader() {
+        return !division.getInfo().isLeader()
+                && leaderSilence().toMillis() >= division.properties().minRpcTimeoutMs();
+    }
+
     /** Calls an election at once, with no pre-vote, by acting as if the leader had asked for it. */
     public void standInFor(RaftPeerId leader) throws IOException {
         onHandOver(

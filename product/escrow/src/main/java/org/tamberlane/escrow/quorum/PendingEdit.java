@@ -79,6 +79,16 @@ public final class PendingEdit {
         }
     }
 
+    /**
+     * A cut must take hold within 2 s or be refused, so its hold must be noted promptly. A command that is no cut may
+     * instead wait for as long as a majority keeps answering.
+     */
+    public void allowLateHold(boolean allowed, long nowNanos) {
+        if (hold != null) {
+            hold.allowLate(allowed, nowNanos);
+        }
+    }
+
     /** The latest copy of the command met an error. It may still commit. */
     public void failed(long nowNanos) {
         sendNanos = nowNanos + RETRY_NANOS;
@@ -115,6 +125,9 @@ public final class PendingEdit {
             case PLANNING -> committedAt != null ? Step.PROCEED : whenHeld(nowNanos);
             case COMMITTING -> {
                 Step held = hold == null && rollCall.fails(nowNanos) ? Step.NO_MAJORITY : whenHeld(nowNanos);
+                if (held != Step.NO_MAJORITY && nowNanos - phaseNanos >= COMMIT_NANOS) {
+                    yield Step.NO_COMMIT;
+                }
                 yield held == Step.PROCEED ? commit(nowNanos) : held;
             }
             case SETTLING -> {
@@ -147,9 +160,6 @@ public final class PendingEdit {
 
     private Step commit(long nowNanos) {
         long waitedNanos = nowNanos - phaseNanos;
-        if (waitedNanos >= COMMIT_NANOS) {
-            return Step.NO_COMMIT;
-        }
         String leader = endpoint.view().leader();
         if (nowNanos - sendNanos < 0 && (leader == null || leader.equals(sentTo))) {
             return Step.WAIT;

@@ -18,8 +18,8 @@ public final class PendingHold {
     /** Two round trips to the furthest region. The rest of half a second is for a node whose code is cold to say no. */
     public static final long NOTE_NANOS = 340 * Terms.NANOS_PER_MILLI;
 
-    /** Silence is counted in ticks, so that a pause of this process is not taken for one of the others. */
-    private static final int SILENT_TICKS = 4;
+    /** A node that stands still gets an edit only as it wakes, so up to this much of its pauses is added to that. */
+    private static final long MOST_PAUSED_NANOS = 500 * Terms.NANOS_PER_MILLI;
 
     private final int shard;
     private final long id;
@@ -34,11 +34,14 @@ public final class PendingHold {
      */
     private final Map<String, Long> keptNanosByReplica = new HashMap<>();
 
-    private final Map<String, Integer> heardTickByReplica = new HashMap<>();
+    private final Attendance attendance;
     private final Set<String> gated = new HashSet<>();
     private final Set<String> knowItIsSettled = new HashSet<>();
     private final Set<List<String>> memberLists = new LinkedHashSet<>();
     private int ticks;
+    private long tickedNanos;
+    private long pausedNanos;
+    private boolean mayBeLate;
     private boolean urgent;
     private boolean noted;
     private Runnable onProgress = () -> {};
@@ -46,8 +49,11 @@ public final class PendingHold {
     private @Nullable FeedPosition settledAt;
     private long settledNanos;
 
-    PendingHold(int shard, long id, EditScope scope, boolean urgent, long nowNanos) {
+    PendingHold(int shard, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
         this.startNanos = nowNanos;
+        this.tickedNanos = nowNanos;
+        this.attendance = attendance;
+        this.mayBeLate = scope.equals(EditScope.NOTHING);
         this.shard = shard;
         this.id = id;
         this.scope = scope;
@@ -64,18 +70,30 @@ public final class PendingHold {
         return acknowledgeable;
     }
 
-    /** Whether the edit must be refused: no majority noted its hold in time, or none is known to keep it still and to take entries. */
+    /**
+     * Whether the edit must be refused: no majority is known to answer and to take entries. Unless the hold may be late, a
+     * majority must also have noted it in time, and be known to keep it still.
+     */
     public boolean lacksMajority(long nowNanos) {
-        return noted
-                ? !isNotedShortlyBefore(keptNanosByReplica, nowNanos) || !Majorities.agree(memberLists, this::mayCommit)
-                : nowNanos - startNanos > NOTE_NANOS;
+        if (!noted && isPrompt(nowNanos)) {
+            return false;
+        }
+        boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
+        return !isKept || !Majorities.agree(memberLists, this::mayCommit);
+    }
+
+    void allowLate(boolean allowed, long nowNanos) {
+        mayBeLate = allowed;
+        count(nowNanos);
     }
 
     void onProgress(Runnable listener) {
         onProgress = listener;
     }
 
-    void tick() {
+    void tick(long nowNanos) {
+        pausedNanos = pausedBy(nowNanos);
+        tickedNanos = nowNanos;
         ticks++;
     }
 
@@ -109,13 +127,12 @@ public final class PendingHold {
 
     void hear(String replica, HoldNoted note, long nowNanos) {
         notedNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
-        if (nowNanos - startNanos <= NOTE_NANOS) {
+        if (isPrompt(nowNanos)) {
             sinceNanosByPromptReplica.put(replica, note.sinceNanos());
         }
         if (Objects.equals(sinceNanosByPromptReplica.get(replica), note.sinceNanos())) {
             keptNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
         }
-        heardTickByReplica.put(replica, ticks);
         if (note.gated()) {
             gated.add(replica);
         } else {
@@ -135,7 +152,7 @@ public final class PendingHold {
 
     private void count(long nowNanos) {
         if (!noted
-                && nowNanos - startNanos <= NOTE_NANOS
+                && (mayBeLate || isPrompt(nowNanos))
                 && Majorities.agree(memberLists, notedNanosByReplica::containsKey)) {
             noted = true;
             onProgress.run();
@@ -148,12 +165,17 @@ public final class PendingHold {
 
     /** A gated replica counts until those further away have had time to answer. */
     private boolean mayCommit(String replica) {
-        return isAnswering(replica) && (ticks < SILENT_TICKS || !gated.contains(replica));
+        return attendance.isAnswering(replica) && (ticks < Attendance.SILENT_TICKS || !gated.contains(replica));
     }
 
-    private boolean isAnswering(String replica) {
-        Integer heardTick = heardTickByReplica.get(replica);
-        return heardTick != null && ticks - heardTick < SILENT_TICKS;
+    private boolean isPrompt(long nowNanos) {
+        return nowNanos - startNanos <= NOTE_NANOS + pausedBy(nowNanos);
+    }
+
+    /** A tick that is left out shows a pause. */
+    private long pausedBy(long nowNanos) {
+        long lateNanos = nowNanos - tickedNanos - ReplicaEndpoint.TICK_NANOS;
+        return Math.min(pausedNanos + (lateNanos >= ReplicaEndpoint.TICK_NANOS ? lateNanos : 0), MOST_PAUSED_NANOS);
     }
 
     private boolean isNotedShortlyBefore(Map<String, Long> notes, long nanos) {

@@ -32,6 +32,7 @@ public final class ReplicaEndpoint {
     private final Outbox ownLeader;
     private final HoldBoard board;
     private final Map<Long, PendingHold> pendingById = new LinkedHashMap<>();
+    private final Attendance attendance = new Attendance();
     private long nextHoldId;
 
     /**
@@ -65,6 +66,7 @@ public final class ReplicaEndpoint {
             }
             case Hold hold -> links.send(peer, note(hold, nowNanos));
             case HoldNoted note -> {
+                attendance.hear(peer);
                 PendingHold pending = pendingById.get(note.id());
                 if (pending != null) {
                     pending.hear(peer, note, nowNanos);
@@ -82,8 +84,9 @@ public final class ReplicaEndpoint {
     }
 
     public void tick(long nowNanos) {
+        attendance.tick();
         for (PendingHold pending : List.copyOf(pendingById.values())) {
-            pending.tick();
+            pending.tick(nowNanos);
             spread(pending, nowNanos);
         }
     }
@@ -94,7 +97,10 @@ public final class ReplicaEndpoint {
      * @param urgent bidding for it is to stop at once, and not only within a permit
      */
     public PendingHold hold(EditScope scope, boolean urgent, long nowNanos) {
-        var pending = new PendingHold(shard, nextHoldId++, scope, urgent, nowNanos);
+        if (!hasPendingHolds()) {
+            attendance.forget();
+        }
+        var pending = new PendingHold(shard, nextHoldId++, scope, urgent, attendance, nowNanos);
         pendingById.put(pending.id(), pending);
         spread(pending, nowNanos);
         return pending;
@@ -133,6 +139,7 @@ public final class ReplicaEndpoint {
     private void spread(PendingHold pending, long nowNanos) {
         Hold hold = pending.message(nowNanos);
         if (pending.needsTelling(self, nowNanos)) {
+            attendance.hear(self);
             pending.hear(self, note(hold, nowNanos), nowNanos);
         }
         boolean allKnow = true;

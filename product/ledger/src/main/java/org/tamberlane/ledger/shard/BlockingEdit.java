@@ -64,11 +64,14 @@ final class BlockingEdit implements Shard.HeldEdit {
     @Override
     public Result submit(Command command) {
         var made = new Proposal(command, books.encode(List.of(command)));
-        boolean recalls = books.withBooks(now -> HoldPlan.recalls(command, now.state()));
+        record Plan(boolean mayCut, boolean recalls) {}
+        Plan plan = books.withBooks(
+                now -> new Plan(HoldPlan.mayCut(command, now.state()), HoldPlan.recalls(command, now.state())));
         try {
             await(nowNanos -> {
                 proposal = made;
-                edit.propose(made.entry.length, recalls, nowNanos);
+                edit.allowLateHold(!plan.mayCut(), nowNanos);
+                edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
         } finally {
             endpoint.run(_ -> proposal = null);

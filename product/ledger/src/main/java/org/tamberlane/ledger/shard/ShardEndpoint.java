@@ -10,6 +10,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -38,7 +39,7 @@ public final class ShardEndpoint {
     private record Awaited(CompletableFuture<Void> done, BlockingEdit edit) {}
 
     private final String self;
-
+    private final Replica<?> replica;
     private final ReplicatedLog<?> log;
     private final Peers peers;
     private final ReplicaEndpoint endpoint;
@@ -54,14 +55,14 @@ public final class ShardEndpoint {
     public ShardEndpoint(
             Node<LedgerConfig> node,
             int shard,
-            ReplicatedLog<?> log,
+            Replica<?> replica,
             ShardLeader leader,
             Peers peers,
             Inbound inbound,
             long startNanos) {
         this.self = node.self().name();
-
-        this.log = log;
+        this.replica = replica;
+        this.log = replica.log(shard);
         this.peers = peers;
         this.awaited = new Batcher<>(node.links().thread(), EDIT_CHECK, this::advance);
         var holds = new Batcher<Runnable>(node.links().thread(), HOLD_GAP, sends -> sends.forEach(Runnable::run));
@@ -161,6 +162,7 @@ public final class ShardEndpoint {
         boolean reached = leader != null
                 && peers.isConnected(leader)
                 && log.leaderSilence().compareTo(LEADER_SILENCE) < 0;
-        return new ReplicaView(term, reached ? leader : null, members, log.isPolling());
+        boolean gated = log.isPolling() || (!reached && replica.isCutOffFrom(members));
+        return new ReplicaView(term, reached ? leader : null, members, gated);
     }
 }

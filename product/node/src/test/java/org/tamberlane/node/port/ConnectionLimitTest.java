@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.port.ConnectionLimit.Reading;
 
 class ConnectionLimitTest {
@@ -80,6 +82,18 @@ class ConnectionLimitTest {
         IntStream.range(0, 70).forEach(_ -> admit("crowd"));
 
         assertThat(closed).contains("health check").doesNotContain("before", "during");
+    }
+
+    /** Expected to fail, as a fix would keep the cut. Until it shows its key, nothing tells it from the crowd. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void knownIssueARushFromTheCallersAddressOrFromHundredsTakesItsPlace(int addresses) {
+        most = 100;
+        for (int i = 0; i < 1_000; i++) {
+            admit(i == 600 ? "cut" : "crowd", "198.51.100." + i % addresses);
+        }
+
+        assertThat(closed).as("a known issue is fixed").contains("cut");
     }
 
     @Test
