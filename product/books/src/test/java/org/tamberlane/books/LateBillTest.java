@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 
 /** What is written off for lateness counts against the budgets before any more is granted. */
@@ -40,6 +42,73 @@ class LateBillTest {
         assertThat(story.wins).hasSize(10);
         assertThat(story.charged()).isEqualTo(5);
         assertThat(story.held()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,", "1000,5"})
+    void soDoesOneThatBillsPastTheHorizon(long daily, @Nullable Long total) {
+        story.put(Story.campaign(Story.ID, daily, total, "UTC", null, null));
+        Story.Holder holder = story.holder();
+        Queue<Bid> unbilled = new ArrayDeque<>();
+        for (int seconds = 0; seconds < 3 * 3_600; seconds += 10) {
+            holder.want(holder.used + 5);
+            while (holder.used < holder.granted) {
+                assertThat(seconds).as("the second of a bid").isLessThan(3_720);
+                unbilled.add(holder.bid());
+            }
+            story.pass(10_000, holder);
+            while (!unbilled.isEmpty()
+                    && holder.stampMillis - unbilled.element().stampMillis() > 3_700_000) {
+                assertThat(story.win(unbilled.remove(), 1)).isEqualTo(Receipt.GONE);
+            }
+        }
+
+        assertThat(story.wins).isEmpty();
+        assertThat(story.book().isSpentByWriteOffs()).isTrue();
+    }
+
+    @Test
+    void aRefusedWinCountsOnceForItsPriceUpToItsBidAndARepeatOfARecordedOneNotAtAll() {
+        Story.Holder holder = story.holder().want(3);
+        Bid charged = holder.bid();
+        Bid absurd = holder.bid();
+        Bid zero = holder.bid();
+        story.win(charged, 1);
+        story.pass(4_000_000);
+        story.notify(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, zero, 0, 0));
+        for (int repeat = 0; repeat < 3; repeat++) {
+            story.win(charged, 1);
+            story.win(absurd, 1_000);
+            story.win(zero, 0.5);
+            story.restart();
+        }
+
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR / 2);
+        assertThat(story.wins).hasSize(1);
+    }
+
+    @Test
+    void aRefusedWinThatASpoolThenBringsCountsOnlyAsItsRecord() {
+        Bid bid = story.holder().want(1).bid();
+        story.pass(4_000_000);
+        story.win(bid, 1);
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
+
+        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
+        story.win(bid, 1);
+
+        assertThat(story.charged()).isEqualTo(1);
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
+    }
+
+    @Test
+    void aRefusedWinWhoseDayIsFinalCountsOnTheDayOfItsNotice() {
+        Bid bid = story.holder().want(1).bid();
+        story.wall("2027-01-05T00:00:00Z");
+        story.pass(4_000_000);
+        story.win(bid, 1);
+
+        assertThat(story.holder().want(5).granted).isEqualTo(4);
     }
 
     @Test

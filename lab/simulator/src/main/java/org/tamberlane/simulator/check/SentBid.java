@@ -32,6 +32,9 @@ final class SentBid {
     boolean lostInWindow;
     boolean refused;
 
+    /** The least that its refused notices have billed, while it is not on record. */
+    long refusedNanoUsd;
+
     /** Win notices that came in time, and wait for their commit at a bidder that is in touch with the ledger. */
     int timelyWinsWaiting;
 

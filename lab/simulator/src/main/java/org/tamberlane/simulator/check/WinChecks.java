@@ -37,7 +37,7 @@ final class WinChecks {
                 sent.lost = true;
                 sent.lostInWindow |= sent.isInWindow();
             } else if (receipts.get(i) == Receipt.GONE) {
-                refused(sent);
+                refused(sent, notice);
             } else {
                 saved(sent, notice, rows);
             }
@@ -69,12 +69,22 @@ final class WinChecks {
                 && (row.isCorrection() || row.notice().kind() == notice.kind());
     }
 
-    private void refused(SentBid sent) {
+    private void refused(SentBid sent, Notice notice) {
         if (isSurelyBeforeHorizon(sent)) {
             throw new Violation("the win of %s was refused %d ms after its bid", sent.bid.id(), sent.ageMillis());
         }
+        if (sent.recorded == null) {
+            long price = Math.min(notice.costNanoUsd(), sent.bid.reservedNanoUsd());
+            billRefused(sent, sent.refused ? Math.min(price, sent.refusedNanoUsd) : price);
+        }
         sent.refused = true;
         tally.add(Figure.WINS_REFUSED, 1);
+    }
+
+    /** The exchange bills a refused win too, so grants must leave room for it. */
+    private static void billRefused(SentBid sent, long nanoUsd) {
+        sent.day.lateWriteOffsNanoUsd += nanoUsd - sent.refusedNanoUsd;
+        sent.refusedNanoUsd = nanoUsd;
     }
 
     private void saved(SentBid sent, Notice notice, Deque<WinRow> rows) {
@@ -184,6 +194,7 @@ final class WinChecks {
         if (day.wasFinal || !row.campaign().equals(sent.campaign.id)) {
             throw new Violation("the win of %s went to a final day, or to another campaign: %s", sent.bid.id(), row);
         }
+        billRefused(sent, 0);
         sent.recorded = row.recorded();
         long lateNanoUsd = uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
         if (row.recorded().day() == sent.bid.day()) {

@@ -122,6 +122,9 @@ final class NoticeMutants {
                                 new Edit(OUTCOMES, "after = charges.correctUnpaid(before, notice, book, day);", ""))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                        "a refused win counts against its budgets",
+                        new Edit(OUTCOMES, "refusedBills.add(notice, book, day);", "")),
+                new Mutant(
                         "a readable price corrects an unpriced win",
                         new Edit("books/state/WinState", "out.number(AS_UNPRICED)", "out.number(AS_SETTLED)")),
                 new Mutant(

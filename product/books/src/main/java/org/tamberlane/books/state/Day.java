@@ -32,6 +32,9 @@ public final class Day {
     /** What corrections took back from wins that this day does not pay for. Reports subtract it, and its budget does not. */
     final ExchangeTotals credits = new ExchangeTotals();
 
+    /** The prices of the {@link RefusedBills} that count on this day. */
+    private long refusedNanoUsd;
+
     long endMillis;
     private long budgetNanoUsd;
     long replannedMillis;
@@ -199,10 +202,21 @@ public final class Day {
         sharedNanoUsd = nanoUsd;
     }
 
+    void addRefused(long nanoUsd) {
+        refusedNanoUsd =
+                Math.clamp(refusedNanoUsd + Math.min(nanoUsd, MOST_WRITE_OFFS_NANO_USD), 0, MOST_WRITE_OFFS_NANO_USD);
+        sumLateWriteOffs();
+    }
+
+    /** Whether any win counts on it. */
+    boolean hasBills() {
+        return totals.size() > 0 || refusedNanoUsd > 0;
+    }
+
     /** Must follow each change of what its totals show as written off for lateness. */
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        BigInteger late = all.afterLossNanoUsd().add(all.afterWindowNanoUsd());
+        BigInteger late = all.afterLossNanoUsd().add(all.afterWindowNanoUsd()).add(BigInteger.valueOf(refusedNanoUsd));
         sums.rows.set(
                 row,
                 Sums.LATE_WRITE_OFFS,
@@ -222,8 +236,9 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        if (credits.size() > 0) {
+        if (credits.size() > 0 || refusedNanoUsd > 0) {
             Totals.writeByExchange(out, credits.toMap());
+            out.number(refusedNanoUsd);
         }
     }
 
@@ -247,6 +262,7 @@ public final class Day {
         day.planMark = in.more() ? in.optional(PlanMark::read) : null;
         if (in.more()) {
             Totals.readByExchange(in).forEach(day.credits::add);
+            day.addRefused(in.more() ? in.amount() : 0);
         }
         return day;
     }

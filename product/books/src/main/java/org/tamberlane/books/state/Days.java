@@ -151,7 +151,7 @@ final class Days {
                     && day.lastStampMillis < oldestStampMillis
                     && day.earlier() == null
                     && day.heldNanoUsd() == 0
-                    && day.totals.size() == 0
+                    && !day.hasBills()
                     && !hasAccounts.test(day)
                     && !isShared(day)) {
                 byDate.remove(day);

@@ -75,10 +75,20 @@ final class KnownWins {
     }
 
     void put(NoticeFields bid, WinState state) {
-        archive.note(
-                bid.stampMillis() / BidSet.MINUTE_MILLIS,
-                BidKey.of(bid),
-                state.write(note.clear(), bid).toBytes());
+        note(bid, state.write(note.clear(), bid));
+    }
+
+    /** The win of a bid that is not on record, if that has been refused. */
+    @Nullable
+    RecordedWin refused(NoticeFields bid) {
+        WireReader last = archive.noteOn(bid);
+        return last != null && last.index() == WinState.AS_REFUSED
+                ? WinState.read(last).win()
+                : null;
+    }
+
+    void putRefused(NoticeFields bid, RecordedWin win) {
+        note(bid, new WinState(win, false, false).write(note.clear().number(WinState.AS_REFUSED)));
     }
 
     /** As {@link #put}, for a win that was on record. */
@@ -114,5 +124,9 @@ final class KnownWins {
     void read(WireReader header, SnapshotReader snapshot) throws IOException {
         completeFromMillis = header.amount();
         archive.read(header, snapshot);
+    }
+
+    private void note(NoticeFields bid, WireWriter written) {
+        archive.note(bid.stampMillis() / BidSet.MINUTE_MILLIS, BidKey.of(bid), written.toBytes());
     }
 }

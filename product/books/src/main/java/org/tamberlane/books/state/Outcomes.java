@@ -43,6 +43,7 @@ final class Outcomes {
     final PastHorizons horizons = new PastHorizons();
     private final NavigableMap<Long, SortedMap<String, Long>> refusalsByUtcDay = new TreeMap<>();
     private final RecentRefusals recentRefusals = new RecentRefusals();
+    private final RefusedBills refusedBills;
     private final Timeline timeline;
     private final CampaignTable campaigns;
     private final Charges charges;
@@ -53,6 +54,7 @@ final class Outcomes {
     Outcomes(Timeline timeline, History history, CampaignTable campaigns, Charges charges, Claimants claimants) {
         this.timeline = timeline;
         this.known = new KnownWins(timeline, history, won, correctable, recent);
+        this.refusedBills = new RefusedBills(timeline, known);
         this.campaigns = campaigns;
         this.charges = charges;
         this.claimants = claimants;
@@ -114,6 +116,9 @@ final class Outcomes {
         boolean tooOld = pastHorizon || day == null || timeline.restoreWait.isPastHorizon(notice);
         if (book == null || (tooOld && !isOwedRecord(notice))) {
             refuse(notice, book);
+            if (book != null) {
+                refusedBills.add(notice, book, day);
+            }
             return Receipt.GONE;
         }
         if (notice.isForwarded()) {
@@ -139,6 +144,7 @@ final class Outcomes {
             state = known.fromOlderFormat(finding.recorded(), notice);
         }
         if (state == null) {
+            refusedBills.withdraw(notice, book);
             recordWin(notice, book, ofBid, finding == null || finding.certain(), winLog);
             return;
         }

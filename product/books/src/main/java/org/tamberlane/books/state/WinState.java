@@ -23,6 +23,10 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
     static final int AS_UNPRICED = 1;
     static final int AS_ZERO = 2;
     private static final int IN_FULL = 3;
+
+    /** Above all those. It starts the note of a bid that is not on record, and the form of its refused win follows. */
+    static final int AS_REFUSED = 127;
+
     private static final int KEEPS = 1;
     private static final int DOUBTFUL = 2;
     private static final int NOT_ALL_CHARGED = 4;
@@ -77,9 +81,11 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
         return allCharged ? out : out.money(win.chargedNanoUsd()).money(win.aboveBidNanoUsd());
     }
 
-    static WinState read(WireReader in, NoticeFields notice) {
+    /** Null for a bid that is not on record. */
+    static @Nullable WinState read(WireReader in, NoticeFields notice) {
         int form = in.index();
         return switch (form) {
+            case AS_REFUSED -> null;
             case AS_UNPRICED -> new WinState(withoutPrice(notice), true, false);
             case AS_ZERO -> new WinState(atZero(notice), true, false);
             default -> read(form, in);

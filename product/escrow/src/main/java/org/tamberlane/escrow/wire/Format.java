@@ -124,6 +124,12 @@ public final class Format {
     /** A lost bidder's claims, and a silent broker's money, are kept for as long as the promise of their return allows. */
     public static final int LONG_CLAIMS = 6;
 
+    /** A win that is refused as past the horizon, and is not on record, counts against its budgets. */
+    public static final int REFUSED_BILLS = 6;
+
+    /** The books note when a source's bids were made, so that a win in one shard discounts the earlier bids of all. */
+    public static final int DATED_COUNTS = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 
