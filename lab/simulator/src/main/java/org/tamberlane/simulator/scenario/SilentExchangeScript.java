@@ -34,6 +34,12 @@ final class SilentExchangeScript extends Script implements Observer {
     /** Only one campaign wins there, so the other shards hear of no win. */
     private static final String CHOOSY = "choosy";
 
+    /** It loses many bids without a notice, then wins for one campaign, and has only a few bids after that. */
+    private static final String FADING = "fading";
+
+    /** Its last win is for one campaign, and just enough bids follow it. */
+    private static final String STOPPED = "stopped";
+
     private static final long PATIENCE_MILLIS = 600_000;
 
     /** Ledger time stands still in an election, and bids that were sent in one may go uncounted. */
@@ -43,6 +49,7 @@ final class SilentExchangeScript extends Script implements Observer {
     private final int struckSource;
     private @Nullable Notice oldWin;
     private boolean noticesArrive = true;
+    private boolean winsOnce;
 
     SilentExchangeScript(Setup setup) {
         super(setup, layout(setup));
@@ -71,6 +78,16 @@ final class SilentExchangeScript extends Script implements Observer {
         scheduler.every(0, 3_000, () -> deliver(oldWin));
         scheduler.every(
                 0, 20_000, () -> world.shards().forEach(shard -> shard.store().capture()));
+        bidFor(FADING, 30_000);
+        bidFor(STOPPED, 3_000);
+        scheduler.runFor(15_000);
+        winsOnce = true;
+        bidFor(FADING, 1);
+        bidFor(STOPPED, 1);
+        winsOnce = false;
+        scheduler.runFor(15_000);
+        bidFor(FADING, 100);
+        bidFor(STOPPED, 10_500);
         scheduler.runFor(5_000);
 
         trace("wins stop for the bids of " + struck);
@@ -80,8 +97,13 @@ final class SilentExchangeScript extends Script implements Observer {
             scheduler.runFor(PATIENCE_MILLIS / 4 - 1_000);
             requireShares(1);
         }
+        // A new process judges an exchange only once it has had a request of it.
+        struck.forEach(bidder -> List.of(FADING, STOPPED).forEach(bidder::bidShare));
         scheduler.runFor(SLACK_MILLIS);
         requireShares(0.01);
+        if (struck.stream().anyMatch(bidder -> bidder.bidShare(STOPPED) == 1)) {
+            throw new Violation("'%s' has all its bids, though 10,500 have followed its last win", STOPPED);
+        }
 
         world.nodes().forEach(this::restart);
         scheduler.runFor(20_000);
@@ -104,9 +126,18 @@ final class SilentExchangeScript extends Script implements Observer {
         bidder.bid(dice.pick(CAMPAIGNS), exchange, 1, 0, true);
     }
 
+    private void bidFor(String exchange, int bids) {
+        for (int sent = 0, tries = 1; sent < bids; tries++) {
+            sent += dice.pick(struck).bid(dice.pick(CAMPAIGNS), exchange, 1, 0, true) == null ? 0 : 1;
+            if (tries % 100 == 0) {
+                scheduler.runFor(50);
+            }
+        }
+    }
+
     private void requireShares(double ofStruck) {
         for (BidderNode bidder : world.bidders()) {
-            for (String exchange : List.of(BROKEN, LOSING, SMALL, CHOOSY)) {
+            for (String exchange : List.of(BROKEN, LOSING, SMALL, CHOOSY, FADING)) {
                 double due = exchange.equals(BROKEN) && struck.contains(bidder) ? ofStruck : 1;
                 if (bidder.bidShare(exchange) != due) {
                     throw new Violation(
@@ -126,6 +157,8 @@ final class SilentExchangeScript extends Script implements Observer {
             oldWin = oldWin == null ? win : oldWin;
             deliver(win);
         } else if (bid.exchange().equals(BROKEN) && bid.source() != struckSource) {
+            deliver(win);
+        } else if (winsOnce && List.of(FADING, STOPPED).contains(bid.exchange())) {
             deliver(win);
         } else if (bid.exchange().equals(CHOOSY) && campaign.equals(CAMPAIGNS.getFirst()) && dice.chance(0.02)) {
             deliver(win);

@@ -20,10 +20,16 @@ final class SourceMutants {
                         new Mutant(
                                 "a finally lost bid needs no win",
                                 new Edit(SOURCES, "periodOf(stampMillis), -1)", "periodOf(stampMillis), 0)")),
-                        new Mutant("a few bids need no win", new Edit(WATCH, "bids >= LEAST_BIDS", "bids > 0")),
+                        new Mutant("a few bids need no win", new Edit(WATCH, "bids >= Winless.LEAST_BIDS", "bids > 0")),
                         new Mutant(
                                 "a win in any shard counts",
-                                new Edit(WATCH, "shardsWithoutWins == wallets.size()", "shardsWithoutWins > 0")))
+                                new Edit(
+                                        WATCH,
+                                        "if (winless == null) { return false;",
+                                        "if (winless == null) { continue;")),
+                        new Mutant(
+                                "a win discounts the earlier bids of every shard",
+                                new Edit(WATCH, "wallet.newestStampMillis() - newestWinAgeMillis", "Winless.NEVER")))
                 .map(mutant -> mutant.in(Scenario.SILENT_EXCHANGE))
                 .toList();
     }

@@ -8,6 +8,8 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Message.BidsSent;
+import org.tamberlane.escrow.message.Winless;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,11 +24,11 @@ final class Sources {
     /** The books don't know which exchanges exist, and a bidder's key could make up any number. */
     private static final int MOST_SOURCES = 4_096;
 
-    private static final long NEVER = -1;
+    private static final long NEVER = Winless.NEVER;
 
     private final Timeline timeline;
     private final Int2ObjectLinkedOpenHashMap<SinceWin> bySource = new Int2ObjectLinkedOpenHashMap<>();
-    private List<BidCount> withoutWins = List.of();
+    private List<Winless> withoutWins = List.of();
 
     private static final class SinceWin {
         /** A bid with this stamp, or an older one, may be older than the win. */
@@ -41,6 +43,9 @@ final class Sources {
         /** The same for all the periods whose window has passed. */
         long overdue;
 
+        /** The same bids, open or not, by when they were made. */
+        final BidRuns runs = new BidRuns();
+
         boolean listed;
     }
 
@@ -49,7 +54,7 @@ final class Sources {
     }
 
     /** The sources that have gone too long without a win, with their overdue bids. */
-    List<BidCount> withoutWins() {
+    List<Winless> withoutWins() {
         return withoutWins;
     }
 
@@ -70,6 +75,7 @@ final class Sources {
             if (since != null && sent.fromStampMillis() > since.wonStampMillis) {
                 since.firstBidMillis = since.firstBidMillis == NEVER ? timeline.ledgerMillis() : since.firstBidMillis;
                 since.openByPeriod.addTo(Timeline.periodOf(timeline.stampMillis()), count.bids());
+                date(since, sent.fromStampMillis(), count.bids());
             }
         }
     }
@@ -79,6 +85,7 @@ final class Sources {
         SinceWin since = bySource.get(source);
         if (since != null && stampMillis > since.wonStampMillis) {
             since.openByPeriod.addTo(Timeline.periodOf(stampMillis), -1);
+            date(since, stampMillis, -1);
         }
     }
 
@@ -89,6 +96,7 @@ final class Sources {
             since.wonStampMillis = timeline.ledgerMillis() + Terms.PERMIT_MILLIS;
             since.firstBidMillis = NEVER;
             since.openByPeriod.clear();
+            since.runs.clear();
             since.overdue = 0;
             if (since.listed) {
                 since.listed = false;
@@ -106,16 +114,31 @@ final class Sources {
             while (!since.openByPeriod.isEmpty() && since.openByPeriod.firstLongKey() < firstOpen) {
                 since.overdue += since.openByPeriod.remove(since.openByPeriod.firstLongKey());
             }
+            since.runs.joinBefore(joinedBeforeMillis());
             since.listed = since.firstBidMillis != NEVER && since.firstBidMillis <= patientFromMillis;
         }
         list();
     }
 
+    private void date(SinceWin since, long stampMillis, long bids) {
+        if (timeline.format() >= Format.DATED_COUNTS) {
+            since.runs.add(Math.min(stampMillis, timeline.bidStampMillis()), bids);
+        }
+    }
+
+    /** Late counts and losses have come by then. A source is listed only long after that. */
+    private long joinedBeforeMillis() {
+        long periodMillis = Timeline.periodOf(timeline.ledgerMillis()) * Timeline.PERIOD_MILLIS;
+        return periodMillis - timeline.settings().winWindowMillis() - Timeline.GRACE_MILLIS - Timeline.PERIOD_MILLIS;
+    }
+
     private void list() {
-        List<BidCount> counts = new ArrayList<>();
+        List<Winless> counts = new ArrayList<>();
         bySource.forEach((source, since) -> {
             if (since.listed) {
-                counts.add(new BidCount(source, since.overdue));
+                List<Winless.Run> runs =
+                        timeline.settings().shards() == 1 ? List.of() : since.runs.before(joinedBeforeMillis());
+                counts.add(new Winless(source, since.overdue, since.wonStampMillis, runs));
             }
         });
         withoutWins = List.copyOf(counts);
@@ -129,6 +152,9 @@ final class Sources {
             item.list(
                     since.openByPeriod.long2LongEntrySet(),
                     (pair, open) -> pair.number(open.getLongKey()).number(open.getLongValue()));
+            if (timeline.format() >= Format.DATED_COUNTS) {
+                since.runs.write(item);
+            }
         });
     }
 
@@ -143,6 +169,9 @@ final class Sources {
                 since.listed = item.flag();
                 for (int periods = item.index(); periods > 0; periods--) {
                     since.openByPeriod.put(item.amount(), item.number());
+                }
+                if (timeline.format() >= Format.DATED_COUNTS) {
+                    since.runs.read(item);
                 }
             });
         }

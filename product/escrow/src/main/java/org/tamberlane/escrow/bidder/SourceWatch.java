@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Winless;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.escrow.wire.Format;
 
@@ -17,9 +19,6 @@ import org.tamberlane.escrow.wire.Format;
  * were sent, and each answers with the sources that have brought it no win. The control thread ticks it.
  */
 public final class SourceWatch {
-    /** Fewer bids may well all have lost. */
-    private static final long LEAST_BIDS = 10_000;
-
     private static final long REPORT_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
 
     private final String region;
@@ -60,19 +59,34 @@ public final class SourceWatch {
         return new Source(Source.idOf(region, exchange), wallets.size());
     }
 
-    /** A win in any shard shows that notices arrive. */
+    /** A win in any shard shows that notices arrive, so only the bids since the newest count. Shards' stamps differ, and ages don't. */
     private boolean isSilent(int source) {
-        long bids = 0;
-        int shardsWithoutWins = 0;
+        long newestWinAgeMillis = Long.MAX_VALUE;
         for (Wallet wallet : wallets) {
-            for (BidCount count : wallet.newestTerms().withoutWins()) {
-                if (count.source() == source) {
-                    bids += count.bids();
-                    shardsWithoutWins++;
-                }
+            Winless winless = winless(wallet, source);
+            if (winless == null) {
+                return false;
+            }
+            if (winless.wonStampMillis() != Winless.NEVER) {
+                newestWinAgeMillis =
+                        Math.min(newestWinAgeMillis, wallet.newestStampMillis() - winless.wonStampMillis());
             }
         }
-        return shardsWithoutWins == wallets.size() && bids >= LEAST_BIDS;
+        long bids = 0;
+        for (Wallet wallet : wallets) {
+            Winless winless = winless(wallet, source);
+            bids += winless == null ? 0 : winless.bidsAfter(wallet.newestStampMillis() - newestWinAgeMillis);
+        }
+        return bids >= Winless.LEAST_BIDS;
+    }
+
+    private static @Nullable Winless winless(Wallet wallet, int source) {
+        for (Winless each : wallet.newestTerms().withoutWins()) {
+            if (each.source() == source) {
+                return each;
+            }
+        }
+        return null;
     }
 
     /** Every shard hears of each source that had bids, since even one that had none of them must say that it has no win. */

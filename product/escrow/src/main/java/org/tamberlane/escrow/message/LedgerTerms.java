@@ -13,7 +13,7 @@ import org.tamberlane.escrow.wire.Format;
  * @param epoch the tag of these books, for each bid to carry
  * @param closingBeforeMillis the periods of older stamps are due to close while claims made now stand
  * @param windowFromMillis bids under this window take no older stamp, so that they share no period with the last window's
- * @param withoutWins the sources that have long had no new win here, and how many of their bids since are unaccounted for
+ * @param withoutWins the sources that have long had no new win here
  */
 public record LedgerTerms(
         int format,
@@ -23,7 +23,7 @@ public record LedgerTerms(
         long epoch,
         long closingBeforeMillis,
         long windowFromMillis,
-        List<BidCount> withoutWins) {
+        List<Winless> withoutWins) {
     /** Before the first reply. */
     public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
 

@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.message.Winless;
 
 /** The layouts that messages, tokens and stored files share. Each is the fields of one record. */
 public final class Parts {
@@ -103,7 +104,7 @@ public final class Parts {
                 .number(terms.epoch())
                 .number(terms.closingBeforeMillis())
                 .number(terms.windowFromMillis())
-                .records(terms.withoutWins(), Parts::writeCount);
+                .records(terms.withoutWins(), Parts::writeWinless);
     }
 
     public static LedgerTerms readTerms(WireReader in) {
@@ -115,7 +116,22 @@ public final class Parts {
                 in.number(),
                 in.amount(),
                 in.more() ? in.amount() : 0,
-                in.more() ? in.records(Parts::readCount) : List.of());
+                in.more() ? in.records(Parts::readWinless) : List.of());
+    }
+
+    private static void writeWinless(WireWriter out, Winless winless) {
+        out.number(winless.source()).number(winless.bids()).number(winless.wonStampMillis());
+        out.list(
+                winless.runs(),
+                (pair, run) -> pair.number(run.fromStampMillis()).number(run.bids()));
+    }
+
+    private static Winless readWinless(WireReader in) {
+        return new Winless(
+                in.index(),
+                in.number(),
+                in.more() ? in.number() : Winless.NEVER,
+                in.more() ? in.list(pair -> new Winless.Run(pair.amount(), pair.number())) : List.of());
     }
 
     static void writeCount(WireWriter out, BidCount count) {

@@ -27,6 +27,7 @@ import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.message.Winless;
 
 class WireTest {
     static List<Message> messages() {
@@ -49,7 +50,15 @@ class WireTest {
                                 new Listing(9, 10, 11, 12, false, 13, 14, true, 15, Standing.ONE),
                                 new Listing(16, 17, 18, 19, true, 20, 21, false, 22, new Standing(23, 24, 25))),
                         true,
-                        new LedgerTerms(3, 15, 16, 17, 18, 19, 22, List.of(new BidCount(20, -21)))),
+                        new LedgerTerms(
+                                3,
+                                15,
+                                16,
+                                17,
+                                18,
+                                19,
+                                22,
+                                List.of(new Winless(20, -21, 23, List.of(new Winless.Run(24, -25)))))),
                 new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
                 new Message.Ended(1, 2),
                 new Message.FetchDefinitions(1, 2, true),
