@@ -108,7 +108,6 @@ final class Connection implements Responder {
             worker.rations.setAside(this);
             return;
         }
-        patient &= !peeking;
         int others = 0;
         int handled = 0;
         keylessBytes += Math.max(to - from, Rations.BYTES_PER_REQUEST);
@@ -133,7 +132,7 @@ final class Connection implements Responder {
             worker.takeBack(requests);
         } else {
             reader = requests;
-            greet(requests);
+            greet(requests, handled == 0);
         }
         if (headKeyed) {
             markKeyed();
@@ -198,11 +197,13 @@ final class Connection implements Responder {
     }
 
     /** Looks at the head of a request whose body is still to come. */
-    private void greet(RequestReader requests) {
+    private void greet(RequestReader requests, boolean alone) {
         Request head = requests.peekHead();
         if (head != null && !headSeen) {
             headSeen = true;
-            headKeyed = worker.handler.kindOf(head) != Kind.KEYLESS;
+            Kind kind = worker.handler.kindOf(head);
+            headKeyed = kind != Kind.KEYLESS;
+            patient &= !(alone && kind == Kind.URGENT);
         }
         if (head != null && !ended && requests.takeExpectation()) {
             take(false);

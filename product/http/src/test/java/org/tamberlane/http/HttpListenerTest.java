@@ -111,6 +111,17 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void norDoesOneThatBeganWhileThereWasRoom() throws Exception {
+        RawClient client = connect().send(post("/patient", "", ""));
+        assertThat(client.read().status()).isEqualTo(410);
+        client.send("POST /echo/60000 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 500\r\n\r\n");
+        assertThat(client.read().status()).isEqualTo(100);
+        patientMustWait = true;
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        assertThat(client.send("x".repeat(500)).read().status()).isEqualTo(200);
+    }
+
+    @Test
     void anUrgentRequestBehindOneThatMustWaitKeepsItsAge() throws Exception {
         RawClient client = connect().send(post("/patient", "", ""));
         assertThat(client.read().status()).isEqualTo(410);

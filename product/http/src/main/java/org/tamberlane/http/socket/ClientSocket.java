@@ -202,11 +202,9 @@ public final class ClientSocket {
         int sentBytes = thread.guard == null
                 ? sendNow(wire)
                 : thread.guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
-        if (sentBytes < wire.limit() && (sentBytes > 0 || tls != null)) {
-            // The kernel is out of memory, or TLS would have to skip a record. Nothing more can be said, not even an
-            // alert.
-            dropOutput();
-            cut();
+        boolean broken = sentBytes > 0 ? sentBytes < wire.limit() : tls != null && !tls.takeBack(bytes, from, to, wire);
+        if (broken) {
+            breakOff(); // The kernel is out of memory, or TLS would have to skip a record.
         }
         return sentBytes > 0;
     }
@@ -233,8 +231,17 @@ public final class ClientSocket {
             return thread.wire(to - from).put(bytes, from, to - from).flip();
         }
         ByteBuffer wire = thread.wire(tls.mostEncryptedBytes(to - from));
-        outputEnded = !tls.encrypt(bytes, from, to, wire, thread.wireAddress(), thread.plaintext);
-        return outputEnded ? null : wire.flip();
+        if (tls.encrypt(bytes, from, to, wire, thread.wireAddress(), thread.plaintext)) {
+            return wire.flip();
+        }
+        breakOff();
+        return null;
+    }
+
+    /** For when nothing more can be said, not even an alert. */
+    private void breakOff() {
+        dropOutput();
+        shutDown();
     }
 
     private void write(ByteBuffer wire) {

@@ -14,8 +14,8 @@ public final class Records {
     /** More than the largest record, with its header and padding. */
     public static final int RECORD_BYTES = 17 * 1024;
 
-    private static final int HEADER_BYTES = 5;
-    private static final int MOST_PLAIN_BYTES = 16 * 1024;
+    static final int HEADER_BYTES = 5;
+    static final int MOST_PLAIN_BYTES = 16 * 1024;
     /** Where BoringSSL puts what it says while it reads. A longer reply comes in parts. */
     private static final int REPLY_PART_BYTES = 1024;
 
@@ -26,6 +26,7 @@ public final class Records {
     }
 
     private final TlsServer server;
+    private final Numbering numbering = new Numbering();
     /** Made with the first bytes, so that a connection that waits costs nothing. */
     private long ssl;
 
@@ -114,6 +115,11 @@ public final class Records {
             out.put(reply.toByteArray());
             reply = null;
         }
+        if (from == to || numbering.owesRecords()) {
+            return from == to || numbering.makeOwedRecords(plain, from, to, out);
+        }
+        int recordsAt = out.position();
+        int dataRecords = Math.ceilDiv(to - from, MOST_PLAIN_BYTES);
         SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
         for (int length; from < to; from += length) {
             length = Math.min(to - from, MOST_PLAIN_BYTES);
@@ -123,7 +129,22 @@ public final class Records {
             }
         }
         out.position(out.limit() - SSL.bioLengthByteBuffer(bio));
+        numbering.count(out, recordsAt, dataRecords);
         return true;
+    }
+
+    /**
+     * Undoes the last {@link #encrypt}, given its arguments, so that no more bytes than these can be encrypted in their place.
+     * None of its output may have been sent, or ever be.
+     *
+     * @return false if the session can send no more, as with a cipher in CBC mode
+     */
+    public boolean takeBack(byte[] plain, int from, int to, ByteBuffer out) {
+        var ahead = new byte[numbering.dataAt()];
+        out.get(0, ahead);
+        reply = new ByteArrayOutputStream();
+        reply.writeBytes(ahead);
+        return numbering.takeBack(server, ssl, plain, from, to, out);
     }
 
     /** The room that {@link #encrypt} needs. A ticket and the answer to a key update may go ahead of the bytes. */
@@ -133,7 +154,7 @@ public final class Records {
 
     /** Appends the alert that ends the session. */
     public void closeNotify(ByteBuffer out, long address) {
-        if (established) {
+        if (established && !numbering.owesRecords()) {
             SSL.bioSetByteBuffer(bio, address + out.position(), out.remaining(), true);
             SSL.shutdownSSL(ssl);
             out.position(out.limit() - SSL.bioLengthByteBuffer(bio));
@@ -165,7 +186,7 @@ public final class Records {
     /** It is of no use after this. */
     public void release() {
         if (ssl != 0) {
-            SSL.freeSSL(ssl);
+            server.free(ssl);
         }
         ssl = bio = 0;
         established = false;

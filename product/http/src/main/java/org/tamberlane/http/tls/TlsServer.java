@@ -1,13 +1,19 @@
 package org.tamberlane.http.tls;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.internal.tcnative.SSL;
 import io.netty.internal.tcnative.SSLContext;
 import java.lang.foreign.Arena;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 
 /** A listener's certificate and settings, in BoringSSL. Any thread may use it, and it lasts as long as the process. */
@@ -17,6 +23,9 @@ public final class TlsServer {
 
     private static final String[] GROUPS = {"X25519MLKEM768", "X25519", "P-256", "P-384", "P-521"};
 
+    /** The server's first secret of each open session of TLS 1.3. */
+    private final Map<Long, byte[]> secrets = new ConcurrentHashMap<>();
+
     private final long context;
     private final long certificates;
     private final long privateKey;
@@ -24,6 +33,7 @@ public final class TlsServer {
     /** @param chain starts with the key's own certificate */
     public TlsServer(List<X509Certificate> chain, PrivateKey key) throws SSLException {
         OpenSsl.ensureAvailability();
+        SSL.clearError(); // An old one of this thread's would be taken for a fault in the chain.
         try {
             context = SSLContext.make(SSL.SSL_PROTOCOL_TLSV1_2 | SSL.SSL_PROTOCOL_TLSV1_3, SSL.SSL_MODE_SERVER);
             SSLContext.setOptions(context, SSL.SSL_OP_CIPHER_SERVER_PREFERENCE);
@@ -31,6 +41,13 @@ public final class TlsServer {
             SSLContext.setCurvesList(context, GROUPS);
             // It leaves with the first answer, so it can't reset a sender that closes without reading.
             SSLContext.setNumTickets(context, 1);
+            SSLContext.setKeyLogCallback(context, (ssl, line) -> {
+                String[] words = new String(line, US_ASCII).split(" ", -1);
+                if (words[0].equals("SERVER_TRAFFIC_SECRET_0")) {
+                    secrets.put(ssl, HexFormat.of().parseHex(words[2]));
+                }
+            });
+            Sealer.load();
             long pem = SSL.newMemBIO();
             write(pem, "PRIVATE KEY", key.getEncoded());
             privateKey = SSL.parsePrivateKey(pem, null);
@@ -51,6 +68,20 @@ public final class TlsServer {
         try (Arena arena = Arena.ofConfined()) {
             SSL.bioWrite(bio, arena.allocateFrom(pem).address(), pem.length());
         }
+    }
+
+    /** For the keys with which an established session now sends. */
+    Sealer sealerOf(long ssl, int keyUpdates) throws GeneralSecurityException {
+        byte[] secret = secrets.get(ssl);
+        String suite = SSL.getCipherForSSL(ssl);
+        return secret != null
+                ? Sealer.forTls13(suite, secret, keyUpdates)
+                : Sealer.forTls12(suite, SSL.getMasterKey(ssl), SSL.getServerRandom(ssl), SSL.getClientRandom(ssl));
+    }
+
+    void free(long ssl) {
+        secrets.remove(ssl);
+        SSL.freeSSL(ssl);
     }
 
     /** A session, which the caller frees. */

@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RecordsTest {
     private static final byte[] NONE = {};
     private static final byte[] TEXT = {1, 2, 3};
+    /** As short as a no-bid. */
+    private static final int LEAST = 27;
 
     private final Random random = new Random(1);
     private final Records.Scratch scratch = new Records.Scratch();
@@ -62,6 +64,43 @@ class RecordsTest {
             assertThat(records.isInRecord()).isFalse();
             assertThat(answer(bytes)).isEqualTo(bytes);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ecp256, TLS_AES_128_GCM_SHA256",
+        "ecp256, TLS_AES_256_GCM_SHA384",
+        "ecp256, TLS_CHACHA20_POLY1305_SHA256",
+        "ecp256, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+        "ecp256, TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+        "ecp256, TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+        "rsa2048, TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"
+    })
+    void otherBytesTakeThePlaceOfThoseThatAreTakenBack(Algorithm keys, String suite) throws Exception {
+        connect(keys, suite);
+        for (int i = 0; i < 60; i++) {
+            if (i % 7 == 6 && !suite.contains("WITH")) {
+                client.beginHandshake();
+            }
+            assertThat(receiveInPieces(say(TEXT))).isEqualTo(TEXT);
+            byte[] bytes = new byte[LEAST + random.nextInt(1 << (8 + random.nextInt(9)))];
+            for (int times = (i + 1) % 3; times > 0; times--) {
+                random.nextBytes(bytes);
+                assertThat(takeBack(bytes)).isTrue();
+                bytes = new byte[LEAST + random.nextInt(bytes.length - LEAST + 1) / (i % 2 == 0 ? 1 : 1_000)];
+            }
+            random.nextBytes(bytes);
+            assertThat(answer(bytes)).isEqualTo(bytes);
+        }
+        records.closeNotify(wire.clear(), address);
+        hear();
+        assertThat(client.isInboundDone()).isTrue();
+    }
+
+    @Test
+    void aCipherInCbcModeTakesNothingBack() throws Exception {
+        connect(Algorithm.rsa2048, "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA");
+        assertThat(takeBack(TEXT)).isFalse();
     }
 
     @Test
@@ -177,6 +216,13 @@ class RecordsTest {
         assertThat(records.encrypt(bytes, 0, bytes.length, wire, address, scratch))
                 .isTrue();
         return hear();
+    }
+
+    private boolean takeBack(byte[] bytes) {
+        wire.clear().limit(records.mostEncryptedBytes(bytes.length));
+        assertThat(records.encrypt(bytes, 0, bytes.length, wire, address, scratch))
+                .isTrue();
+        return records.takeBack(bytes, 0, bytes.length, wire.flip());
     }
 
     private byte[] hear() throws SSLException {
