@@ -61,9 +61,9 @@ class FailedSeedsTest {
     }
 
     @Test
-    void restoresOnAWrongClockFailOnlyAsIsKnown() {
+    void restoresBesideAWrongClockRepeatNoBidId() {
         var plan = new Simulation.Plan(Scenario.RESTORES, List.of(), 0);
-        assertNoFailureBut("two bids have the id", Simulation.run(plan, 544, _ -> {}));
+        assertThat(Simulation.run(plan, 544, _ -> {}).failure()).isNull();
     }
 
     private static void assertNoFailureBut(String symptom, Simulation.Outcome outcome) {

@@ -177,13 +177,22 @@ public final class ShardLog {
         if (awaitsRestore) {
             awaitsRestore = false;
             commit(List.of(
-                    new Command.Restore(elected.wallMillis(), store.winLog().size())));
+                    new Command.Restore(medianWallMillis(), store.winLog().size())));
         }
         store.handOver();
         leader = elected;
         elected.replica(number).follow(++term);
         elected.replica(number).lead(term, books());
         announce(elected);
+    }
+
+    /** A real leader waits for three replicas' clocks before it dates a restore. */
+    private long medianWallMillis() {
+        long[] times = world.ledgers().stream()
+                .mapToLong(LedgerNode::wallMillis)
+                .sorted()
+                .toArray();
+        return times[times.length / 2];
     }
 
     private void announce(LedgerNode from) {

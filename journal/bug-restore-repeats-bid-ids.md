@@ -1,0 +1,12 @@
+# Two bids had one id after three restores
+
+**Found by** the simulator: `RESTORES` seed 544, the only one of 2,000 to fail.
+
+**Cause.** Mostly the simulator's. Lease ids, and so bid ids, count on from the time of a restore. The ledger takes the median of its replicas' clocks for that, but the simulator still took the leader's alone.
+One wrong clock then put a restore's ids far ahead. Two later restores from that epoch both found their clock behind the backup's ids, and for that case the books pick one of 1,000 ranges by the millisecond. The simulator's 50 ms ticks leave only 20 of them.
+We read this from the code and the seed's steps, and did not trace the ids.
+
+**Fix.** The simulator takes the median too. `FailedSeedsTest` now requires the seed to pass, and 2,000 seeds do.
+
+**Not solved.** If most ledger clocks are wrong, one backup that is restored twice repeats its ids one time in 1,000. The second restore has no record of the first, so only chance can part them, and an id has too few bits to make that chance small.
+The epoch in each token still keeps the two bids' wins apart.
