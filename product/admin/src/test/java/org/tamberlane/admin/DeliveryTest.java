@@ -54,6 +54,15 @@ class DeliveryTest extends ApiTest {
     }
 
     @Test
+    void theWaitAfterARestoreIsNamed() {
+        api.commit(new Command.Restore(START.toEpochMilli() + 1_000, 0));
+        api.put(campaign("new"));
+        assertThat(funnel().findValuesAsText("code")).contains("restored");
+        assertThat(api.get("/v1/campaigns/new/funnel").json().findValuesAsText("code"))
+                .doesNotContain("restored");
+    }
+
+    @Test
     void idsThatDifferInCaseAreNotTakenForOne() {
         api.put(campaign("case-a"));
         api.put(campaign("Case-A"));

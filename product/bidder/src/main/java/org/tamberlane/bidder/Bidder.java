@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -53,8 +55,10 @@ final class Bidder implements Service {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
         var wrongKey = new CompletableFuture<UserError>();
+        Executor keyWriter = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("key-record").factory());
         keys = new KeyCheck(
-                new KeyRecord(node.self().dataDir()),
+                new KeyRecord(node.self().dataDir(), keyWriter),
                 node.fleet().signing().keys(),
                 node.fleet().brokers().size(),
                 System::nanoTime,
@@ -71,7 +75,8 @@ final class Bidder implements Service {
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys);
         var _ = wrongKey.thenAccept(problem -> {
             uplink.returnLeases();
-            Node.drainAndFail(problem);
+            // Only once the wrong value is off the disk.
+            keyWriter.execute(() -> Node.drainAndFail(problem));
         });
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);

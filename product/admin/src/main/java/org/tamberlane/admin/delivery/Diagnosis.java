@@ -34,6 +34,11 @@ final class Diagnosis {
     Diagnosis(Situation situation, Campaign campaign, FleetConfig fleet, List<NodeReport> liveBidders) {
         checkSchedule(campaign, situation.allHours().zone(), Instant.ofEpochMilli(situation.wallMillis()));
         checkMoney(situation);
+        check(
+                situation.awaitsRestoredBids(),
+                "restored",
+                "The ledger was restored, and its money waits for the wins of bids that were open then. That takes a win"
+                        + " window and up to 25 s more.");
         Targeting targeting = campaign.offer().targeting();
         check(
                 !targeting.properties().isEmpty()

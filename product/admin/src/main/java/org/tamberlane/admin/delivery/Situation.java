@@ -22,6 +22,7 @@ record Situation(
         @Nullable PlanMark planMark,
         String zoneEdition,
         Stops stops,
+        boolean awaitsRestoredBids,
         long wallMillis) {
 
     static Optional<Situation> read(Books books, String id) {
@@ -37,6 +38,7 @@ record Situation(
                 book.today().planMark(),
                 book.zone().edition(),
                 books.reports().stops(),
+                books.state().timeline().awaitsRestoredBids(book.number()),
                 books.reports().wallMillis()));
     }
 

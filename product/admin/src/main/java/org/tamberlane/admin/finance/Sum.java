@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
-import org.tamberlane.campaign.Money;
 
 /** The figures of a spend report's row, in nano-dollars. Over many campaigns, they can overflow a {@code long}. */
 record Sum(
@@ -71,17 +70,17 @@ record Sum(
 
     /** Writes {@link #COLUMNS}. */
     void write(Table table, boolean isFinal) throws IOException {
-        table.text(Money.format(budget)).text(Money.format(limit)).text(Money.format(held));
+        table.money(budget).money(limit).money(held);
         writeWins(table, isFinal);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */
     void writeWins(Table table, boolean isFinal) throws IOException {
-        table.text(Money.format(charged))
-                .text(Money.format(aboveBid.add(afterLoss).add(afterWindow)))
-                .text(Money.format(aboveBid))
-                .text(Money.format(afterLoss))
-                .text(Money.format(afterWindow))
+        table.money(charged)
+                .money(aboveBid.add(afterLoss).add(afterWindow))
+                .money(aboveBid)
+                .money(afterLoss)
+                .money(afterWindow)
                 .number(wins)
                 .number(lateWins)
                 .flag(isFinal);

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -85,9 +86,11 @@ public final class Table {
 
     /** An amount is no formula, though a correction's starts with a minus sign. */
     public Table money(long nanoUsd) throws IOException {
-        startCell();
-        out.writeString(Money.format(nanoUsd));
-        return endCell();
+        return amount(Money.format(nanoUsd));
+    }
+
+    public Table money(BigInteger nanoUsd) throws IOException {
+        return amount(Money.format(nanoUsd));
     }
 
     public Table number(long number) throws IOException {
@@ -122,6 +125,12 @@ public final class Table {
             throw new IllegalStateException("the last row has " + column + " of " + columns.length + " cells");
         }
         out.flush();
+    }
+
+    private Table amount(String digits) throws IOException {
+        startCell();
+        out.writeString(digits);
+        return endCell();
     }
 
     private void startCell() throws IOException {

@@ -1,6 +1,5 @@
 package org.tamberlane.bidder.fleet;
 
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -139,7 +138,7 @@ public final class KeyCheck implements Uplink.Onlooker {
     private void withdraw() {
         if (passed) {
             keys = keys.stream().filter(key -> !isUnproven(key)).toList();
-            recordKeys();
+            record.update(keys);
             tellAgain();
         }
         passed = false;
@@ -147,17 +146,9 @@ public final class KeyCheck implements Uplink.Onlooker {
     }
 
     private void pass() {
-        recordKeys();
+        record.update(keys);
         passed = true;
         tellAgain();
-    }
-
-    private void recordKeys() {
-        try {
-            record.update(keys);
-        } catch (UncheckedIOException e) {
-            LOG.warn("Cannot record the signing keys, so the next start will ask a broker again: {}", e.toString());
-        }
     }
 
     private void tellAgain() {

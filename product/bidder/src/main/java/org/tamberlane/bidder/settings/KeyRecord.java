@@ -1,31 +1,48 @@
 package org.tamberlane.bidder.settings;
 
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.SigningKey;
 
 /**
  * Remembers across restarts which value each signing key's id stands for, as empty files named by id and fingerprint. A
  * running bidder refuses a new value under an old id, and without this a restart would let it in.
+ *
+ * <p>It reads the disk once, at the start. No later call waits for it, as the disk may stall while the bidder must go on.
  */
 public final class KeyRecord {
-    private final Path folder;
+    private static final Logger LOG = LoggerFactory.getLogger(KeyRecord.class);
 
-    public KeyRecord(Path dataDir) {
-        folder = dataDir.resolve("signing-keys-v1");
+    private final Path folder;
+    private final Executor writer;
+    private Set<String> recorded;
+
+    /** @param writer runs one task at a time, in order */
+    public KeyRecord(Path dataDir, Executor writer) {
+        this.folder = dataDir.resolve("signing-keys-v1");
+        this.writer = writer;
+        try {
+            recorded = namesOnDisk();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Those of the keys that it does not have yet. It throws {@link UserError} if one has changed. */
     public List<SigningKey> unrecorded(List<SigningKey> keys) {
-        Set<String> recorded = names();
         for (SigningKey key : keys) {
             if (!recorded.contains(nameOf(key))
                     && recorded.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {
@@ -41,26 +58,30 @@ public final class KeyRecord {
     /** Records these keys and forgets all others. If one has changed, it throws {@link UserError} and does neither. */
     public void update(List<SigningKey> keys) {
         var _ = unrecorded(keys);
-        Set<String> recorded = names();
+        Set<String> names = keys.stream().map(KeyRecord::nameOf).collect(toSet());
+        recorded = names;
+        writer.execute(() -> write(names));
+    }
+
+    private void write(Set<String> names) {
         try {
-            for (SigningKey key : keys) {
-                if (!recorded.remove(nameOf(key))) {
-                    Files.createFile(folder.resolve(nameOf(key)));
+            Set<String> others = namesOnDisk();
+            for (String name : names) {
+                if (!others.remove(name)) {
+                    Files.createFile(folder.resolve(name));
                 }
             }
-            for (String retired : recorded) {
+            for (String retired : others) {
                 Files.delete(folder.resolve(retired));
             }
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            LOG.warn("Cannot record the signing keys, so the next start will ask a broker again: {}", e.toString());
         }
     }
 
-    private Set<String> names() {
+    private Set<String> namesOnDisk() throws IOException {
         try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-            return files.map(file -> file.getFileName().toString()).collect(toSet());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            return files.map(file -> file.getFileName().toString()).collect(toCollection(HashSet::new));
         }
     }
 

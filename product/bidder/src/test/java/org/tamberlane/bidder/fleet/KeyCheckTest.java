@@ -103,7 +103,7 @@ class KeyCheckTest {
 
     private KeyCheck start(String value, int format) {
         var check = new KeyCheck(
-                new KeyRecord(dataDir),
+                new KeyRecord(dataDir, Runnable::run),
                 List.of(new SigningKey(1, Secret.of(value))),
                 brokers,
                 () -> nowNanos,

@@ -1,9 +1,11 @@
 package org.tamberlane.bidder.settings;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,20 @@ class KeyRecordTest {
     }
 
     private void start(SigningKey... keys) {
-        new KeyRecord(dataDir).update(List.of(keys));
+        new KeyRecord(dataDir, Runnable::run).update(List.of(keys));
+    }
+
+    @Test
+    void aKeyCountsAsRecordedWhileItsWriteWaits() {
+        List<Runnable> stalled = new ArrayList<>();
+        var record = new KeyRecord(dataDir, stalled::add);
+
+        record.update(List.of(key(1, "swordfish")));
+
+        assertThat(dataDir.resolve("signing-keys-v1")).isEmptyDirectory();
+        assertThatThrownBy(() -> record.update(List.of(key(1, "marlin")))).isInstanceOf(UserError.class);
+        stalled.forEach(Runnable::run);
+        assertThatThrownBy(() -> start(key(1, "marlin"))).isInstanceOf(UserError.class);
     }
 
     @Test

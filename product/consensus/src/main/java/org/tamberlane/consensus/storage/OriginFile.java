@@ -2,6 +2,7 @@ package org.tamberlane.consensus.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,15 +24,24 @@ public record OriginFile(Path logs) {
         if (present.isEmpty()) {
             return new ShardFolder(logs, 0).exists() ? Origin.UNNAMED : Origin.BLANK;
         }
+        IOException unreadable = null;
         for (Path file : present) {
-            byte[] bytes = Files.readAllBytes(file);
-            byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-            if (content.length > 0 && Arrays.equals(bytes, withChecksum(content))) {
-                return Origin.decode(content);
+            try {
+                byte[] bytes = Files.readAllBytes(file);
+                byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+                if (content.length > 0 && Arrays.equals(bytes, withChecksum(content))) {
+                    return Origin.decode(content);
+                }
+            } catch (AccessDeniedException e) {
+                throw e;
+            } catch (IOException e) {
+                unreadable = e;
             }
         }
-        throw new IOException(files().getFirst() + " is damaged, and has no sound copy."
-                + " Copy it from another node of the same ledger, or empty the data folder");
+        throw new IOException(
+                files().getFirst() + " is damaged, and has no sound copy."
+                        + " Copy it from another node of the same ledger, or empty the data folder",
+                unreadable);
     }
 
     public void write(Origin origin) throws IOException {

@@ -18,6 +18,18 @@ class OriginFileTest {
     private static final Origin ORIGIN = new Origin(Origin.Stage.FOUNDED, "an init", Map.of("a", 1L, "b", 2L));
 
     @Test
+    void aFileThatCannotBeReadCountsAsDamaged(@TempDir Path folder) throws IOException {
+        var file = new OriginFile(folder.resolve("log"));
+        file.write(ORIGIN);
+        Files.delete(folder.resolve("origin"));
+        Files.createDirectory(folder.resolve("origin"));
+        assertThat(file.read()).isEqualTo(ORIGIN);
+
+        Files.delete(folder.resolve("origin.copy"));
+        assertThatThrownBy(file::read).hasMessageContaining("origin is damaged");
+    }
+
+    @Test
     void eitherFileMayBeDamagedOrLost(@TempDir Path folder) throws IOException {
         var file = new OriginFile(folder.resolve("log"));
         for (Path path : List.of(folder.resolve("origin"), folder.resolve("origin.copy"))) {

@@ -5,13 +5,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.command.UserError;
@@ -34,9 +35,7 @@ public final class BackupCommand extends AdminCommand {
 
     @Override
     protected void run(AdminClient client) throws IOException, InterruptedException {
-        // The lock's file stays, since a run that had opened a deleted one would lock nobody out.
-        Set<StandardOpenOption> options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        try (FileChannel lock = FileChannel.open(Path.of(file + ".lock"), options, OWNER_ONLY)) {
+        try (FileChannel lock = FileChannel.open(lockFile(), StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
             if (!tryLock(lock)) {
                 throw new UserError("another backup is being saved to " + file + ", so this one was not begun");
             }
@@ -44,6 +43,21 @@ public final class BackupCommand extends AdminCommand {
         } catch (IOException e) {
             throw new UserError("the backup failed: " + e, e);
         }
+    }
+
+    /** It stays, since a run that had opened a deleted one would lock nobody out. So root leaves it to the folder's owner. */
+    private Path lockFile() throws IOException {
+        Path lock = Path.of(file + ".lock").toAbsolutePath();
+        try {
+            Files.createFile(lock, OWNER_ONLY);
+        } catch (FileAlreadyExistsException _) {
+            return lock;
+        }
+        if (Files.getAttribute(lock, "unix:uid").equals(0)) {
+            Object owner = Files.getAttribute(lock.resolveSibling("."), "unix:uid");
+            Files.setAttribute(lock, "unix:uid", owner, LinkOption.NOFOLLOW_LINKS);
+        }
+        return lock;
     }
 
     private static boolean tryLock(FileChannel channel) throws IOException {

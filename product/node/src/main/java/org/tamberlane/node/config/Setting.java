@@ -92,6 +92,10 @@ record Setting(String path, JsonNode value, Path folder) {
         String digits = text().matches("\\d+") ? text() : Yaml.inDigits(text());
         require(digits.matches("\\d{1,9}"), "must be " + range + ", not '" + text() + "'");
         int number = Integer.parseInt(digits);
+        require(
+                !digits.matches("0+[1-7][0-7]+"),
+                "must have no leading zero, since YAML lets '" + digits + "' mean " + Yaml.inDigits(digits) + " or "
+                        + number);
         require(number >= least && number <= most, "must be " + range + ", not " + number);
         return number;
     }

@@ -42,6 +42,13 @@ class FleetConfigTest {
     }
 
     @Test
+    void aNumberThatMayBeOctalIsRefused() throws IOException {
+        TestFleet.edit(file, "id: 1", "id: 010");
+
+        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContaining("8 or 10");
+    }
+
+    @Test
     void aFlagMayBeYes() throws IOException {
         TestFleet.edit(file, "final_losses: true", "final_losses: yes");
 

@@ -1,0 +1,9 @@
+# One backup as root made the owner's later backups fail
+
+**Found by** an independent tester, which was a model, with `ops_backup_lock_of_root`.
+
+**Cause.** The fix of bug 5 locks `FILE.lock`, which stays and belongs to whoever made it. After one `sudo`, the nightly job could not open it.
+
+**Fix.** Root gives a lock that it creates to the folder's owner. Deleting the lock after each run would let two runs hold two files of one name, and a lock that all can write would let any user stop the backups.
+
+**Test.** The script, which CI runs, since it needs two users. **Cost.** None. Two users who are not root still can't share one backup's name.
