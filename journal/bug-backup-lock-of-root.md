@@ -6,4 +6,4 @@
 
 **Fix.** Root gives a lock that it creates to the folder's owner. Deleting the lock after each run would let two runs hold two files of one name, and a lock that all can write would let any user stop the backups.
 
-**Test.** The script, which CI runs, since it needs two users. **Cost.** None. Two users who are not root still can't share one backup's name.
+**Test.** `BackupCommandTest.theLockBelongsToTheFoldersOwnerEvenIfRootMadeIt`, which bites only when the tests run as root. It was written after the fix, and the script is what failed first. **Cost.** None. Two users who are not root still can't share one backup's name.

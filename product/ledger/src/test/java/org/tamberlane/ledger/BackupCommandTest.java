@@ -51,6 +51,17 @@ class BackupCommandTest {
     }
 
     @Test
+    void theLockBelongsToTheFoldersOwnerEvenIfRootMadeIt() throws Exception {
+        if (Files.getAttribute(folder, "unix:uid").equals(0)) {
+            Files.setAttribute(folder, "unix:uid", 65_534);
+        }
+
+        backUp(folder.resolve("ledger.zip"));
+
+        assertThat(Files.getOwner(folder.resolve("ledger.zip.lock"))).isEqualTo(Files.getOwner(folder));
+    }
+
+    @Test
     void aSecondRunForTheSameFileIsRefusedAndTheFirstSucceeds() throws Exception {
         Path file = folder.resolve("ledger.zip");
         stallsNext.set(true);

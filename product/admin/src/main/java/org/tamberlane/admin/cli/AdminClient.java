@@ -13,6 +13,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +58,8 @@ public final class AdminClient implements AutoCloseable {
 
     private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {}
 
+    private Duration longestWait = ChronoUnit.FOREVER.getDuration();
+
     /** A refusal that the caller can overrule. */
     static final class Conflict extends UserError {
         Conflict(String message) {
@@ -91,6 +94,11 @@ public final class AdminClient implements AutoCloseable {
             }
         }
         return path + query;
+    }
+
+    /** From now on an answer breaks off after so long without a byte, even if its node is awake. */
+    public void giveUpAfter(Duration stall) {
+        longestWait = stall;
     }
 
     public InputStream get(String path) throws InterruptedException {
@@ -219,7 +227,7 @@ public final class AdminClient implements AutoCloseable {
             if (response.statusCode() / 100 == 2) {
                 Collections.rotate(urls, -urls.indexOf(attempt.url));
                 failures.remove(attempt.url);
-                return vigil(attempt.url).guard(response.body());
+                return vigil(attempt.url).guard(response.body(), longestWait);
             }
             String reason = reason(response);
             if (response.statusCode() != 503) {

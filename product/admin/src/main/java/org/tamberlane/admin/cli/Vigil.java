@@ -11,6 +11,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Tells a node that is frozen from one that is busy with a long call, by asking it something that takes no work. */
 record Vigil(HttpClient http, URI probe) {
@@ -21,20 +22,24 @@ record Vigil(HttpClient http, URI probe) {
 
     /** Calls {@code onSilence} after each probe that gets no answer, until that returns true or the thread is interrupted. */
     Thread keep(BooleanSupplier onSilence) {
+        return probeUntil(isSilent -> isSilent && onSilence.getAsBoolean());
+    }
+
+    /** The same body, which breaks off if a read waits for as long as the node is silent, or else for {@code longestWait}. */
+    InputStream guard(InputStream body, Duration longestWait) {
+        return new Guarded(body, longestWait);
+    }
+
+    private Thread probeUntil(Predicate<Boolean> isDoneGivenSilence) {
         return Thread.startVirtualThread(() -> {
             try {
                 do {
                     Thread.sleep(PROBE_GAP);
-                } while (!isSilent() || !onSilence.getAsBoolean());
+                } while (!isDoneGivenSilence.test(isSilent()));
             } catch (InterruptedException _) {
                 // The call has ended.
             }
         });
-    }
-
-    /** The same body, which breaks off if a read waits for as long as the node is silent. */
-    InputStream guard(InputStream body) {
-        return new Guarded(body);
     }
 
     private boolean isSilent() throws InterruptedException {
@@ -52,9 +57,9 @@ record Vigil(HttpClient http, URI probe) {
         private final AtomicLong readingSinceNanos = new AtomicLong(NOT_READING);
         private final Thread watcher;
 
-        Guarded(InputStream body) {
+        Guarded(InputStream body, Duration longestWait) {
             super(body);
-            watcher = keep(this::closeIfStuck);
+            watcher = probeUntil(isSilent -> closeIfStuckFor(isSilent ? SILENCE : longestWait));
         }
 
         @Override
@@ -79,9 +84,10 @@ record Vigil(HttpClient http, URI probe) {
             in.close();
         }
 
-        private boolean closeIfStuck() {
+        private boolean closeIfStuckFor(Duration limit) {
             long sinceNanos = readingSinceNanos.get();
-            if (sinceNanos == NOT_READING || System.nanoTime() - sinceNanos < SILENCE.toNanos()) {
+            if (sinceNanos == NOT_READING
+                    || Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(limit) < 0) {
                 return false;
             }
             try {

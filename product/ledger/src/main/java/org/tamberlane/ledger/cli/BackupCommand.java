@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.command.UserError;
@@ -27,6 +28,9 @@ public final class BackupCommand extends AdminCommand {
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
+    /** A node whose disk hangs still looks awake, and this run's lock would keep out all later ones. */
+    private static final Duration LONGEST_STALL = Duration.ofMinutes(1);
+
     @Parameters(
             paramLabel = "FILE",
             description =
@@ -39,6 +43,7 @@ public final class BackupCommand extends AdminCommand {
             if (!tryLock(lock)) {
                 throw new UserError("another backup is being saved to " + file + ", so this one was not begun");
             }
+            client.giveUpAfter(LONGEST_STALL);
             save(client);
         } catch (IOException e) {
             throw new UserError("the backup failed: " + e, e);

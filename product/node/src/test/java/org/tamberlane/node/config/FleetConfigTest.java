@@ -43,7 +43,7 @@ class FleetConfigTest {
 
     @Test
     void aNumberThatMayBeOctalIsRefused() throws IOException {
-        TestFleet.edit(file, "id: 1", "id: 010");
+        TestFleet.edit(file, "{id: 1,", "{id: 010,");
 
         assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContaining("8 or 10");
     }
