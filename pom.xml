@@ -12,6 +12,7 @@
     </license>
   </licenses>
   <modules>
+    <module>lab/known-issues</module>
     <module>product/command</module>
     <module>product/campaign</module>
     <module>product/escrow</module>

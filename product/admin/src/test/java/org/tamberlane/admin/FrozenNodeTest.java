@@ -2,10 +2,12 @@ package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -36,6 +38,17 @@ class FrozenNodeTest {
     void stop() {
         awake.complete(true);
         nodes.close();
+    }
+
+    @Test
+    void anImportStillWaitsSecondsForANodeThatFreezesAsItIsSent() throws IOException {
+        nodes.first.shardOf("a").beforeCatchUp = this::freezeFirst;
+        long startNanos = System.nanoTime();
+
+        assertThat(importAt(nodes.first, nodes.second)).isZero();
+
+        Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
+        expectToFail(() -> assertThat(took).isLessThan(Duration.ofSeconds(3)));
     }
 
     @Test

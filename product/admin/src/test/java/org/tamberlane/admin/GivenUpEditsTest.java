@@ -2,8 +2,8 @@ package org.tamberlane.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.admin.KnownIssues.expectToFail;
 import static org.tamberlane.admin.TestApi.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.admin.KnownIssues.expectToFail;
 import static org.tamberlane.admin.TestApi.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

@@ -5,6 +5,7 @@ import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 import static org.tamberlane.auction.Market.NATIVE;
 import static org.tamberlane.auction.Market.VIDEO;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -118,6 +119,15 @@ class CreativeTest {
                 ? ad.get("imptrackers").valueStream().map(JsonNode::asText).toList()
                 : ad.get("eventtrackers").findValuesAsText("url");
         assertThat(urls).containsExactly(burl, "https://t.example/?u=" + burl);
+    }
+
+    @Test
+    void anAddressThatAScriptBuildsStillBidsOnASecurePage() {
+        Market market =
+                Market.withCreative(BANNER.replace("<img src=x>", "<script>i.src=`ht`+`tp://a.example/a`</script>"));
+        assertThat(market.bids(BANNER_IMP, "")).isTrue();
+        expectToFail(
+                () -> assertThat(market.bids(BANNER_IMP + ",'secure':1", "")).isFalse());
     }
 
     @Test

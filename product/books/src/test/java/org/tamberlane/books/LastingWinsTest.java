@@ -5,12 +5,12 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN_WITHOUT_MULTIPLIER;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.math.BigInteger;
 import java.time.LocalDate;

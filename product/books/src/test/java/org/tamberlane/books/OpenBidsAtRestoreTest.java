@@ -1,9 +1,9 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.UNTIL_CLOSED;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -74,6 +74,17 @@ class OpenBidsAtRestoreTest {
         assertThat(Stream.of(known, unknown, known).map(bid -> story.win(bid, 1)))
                 .containsOnly(Receipt.SAVED);
         assertChargedInTime(2);
+    }
+
+    @Test
+    void twoRestoresOnClocksThatAreBehindMayStillGiveTheSameLeaseIds() throws IOException {
+        byte[] backup = backUp();
+        restore(backup, NOON - HOUR);
+        long first = story.holder().lease;
+        restore(backup, NOON - HOUR + 60_000);
+        long second = story.holder().lease;
+
+        expectToFail(() -> assertThat(second).isNotEqualTo(first));
     }
 
     @Test

@@ -1,9 +1,9 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.books.KnownIssues.expectToFail;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import java.time.Instant;

@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,16 @@ class KeyCheckTest {
     private final Line broker = new Line();
     private int brokers = 1;
     private long nowNanos;
+
+    @Test
+    void aWrongValueThatNoBrokerKnewBetterThanStillRunsAfterARestart() {
+        start("marlin", Format.NEWEST).heard("east", NOBODY);
+
+        KeyCheck again = start("marlin", Format.NEWEST);
+        again.heard("east", frame("swordfish", true));
+
+        expectToFail(() -> assertThat(again.hasPassed()).isFalse());
+    }
 
     @Test
     void aFreshBidderWithAnotherValueIsRefusedAndStartsOnceItIsPutRight() {

@@ -2,6 +2,7 @@ package org.tamberlane.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,19 @@ import org.tamberlane.consensus.gate.Origin;
 
 class OriginFileTest {
     private static final Origin ORIGIN = new Origin(Origin.Stage.FOUNDED, "an init", Map.of("a", 1L, "b", 2L));
+
+    @Test
+    void theDisksOfTwoLedgersThatAnEarlierReleaseFoundedAreStillKin(@TempDir Path folder) throws IOException {
+        List<Origin> origins = new ArrayList<>();
+        for (String ledger : List.of("one", "other")) {
+            Path logs = folder.resolve(ledger).resolve("log");
+            new ShardFolder(logs, 0).markWitness();
+            origins.add(new OriginFile(logs).read());
+        }
+
+        expectToFail(
+                () -> assertThat(origins.getFirst().isKinOf(origins.getLast())).isFalse());
+    }
 
     @Test
     void aFileThatCannotBeReadCountsAsDamaged(@TempDir Path folder) throws IOException {

@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +37,19 @@ class SickDiskTest {
     private boolean ledgerAnswers;
     private int unanswered;
     private int mostInMemory;
+
+    @Test
+    void afterAShortOutageASpoolStillDrainsSlowly() {
+        run(5, 400, each -> each);
+        ledgerAnswers = true;
+        run(5, 0, each -> each);
+        ledgerAnswers = false;
+        run(5, 600, each -> 100_000 + each);
+        ledgerAnswers = true;
+        run(3, 0, each -> each);
+
+        expectToFail(() -> assertThat(onRecord.cardinality()).isEqualTo(arrived.cardinality()));
+    }
 
     @Test
     void winsThatAFullDiskRefusedReachItOnceItIsSoundAndOutlastARestart() {

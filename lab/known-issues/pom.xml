@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tamberlane</groupId>
+    <artifactId>tamberlane</artifactId>
+    <version>0.2.0-beta.2</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tamberlane-known-issues</artifactId>
+</project>
