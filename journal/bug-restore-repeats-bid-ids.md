@@ -10,3 +10,11 @@ We read this from the code and the seed's steps, and did not trace the ids.
 
 **Not solved.** If most ledger clocks are wrong, one backup that is restored twice repeats its ids one time in 1,000. The second restore has no record of the first, so only chance can part them, and an id has too few bits to make that chance small.
 The epoch in each token still keeps the two bids' wins apart.
+
+## Two wrong clocks of five
+
+An independent tester, which was a model, then showed a way to it on real processes (`ops_restore_two_wrong_clocks`). The leader took the median of the first three reports, and two wrong clocks that report first are enough for that.
+After a later restore on right clocks, all 24 campaigns got versions below ones used before.
+
+The leader now waits until a majority of the members agree within 5 s, or all have reported. If they disagree and a node stays away, it takes the median after a minute, which is what this costs.
+`RestoreClockTest.twoWrongClocksOfFiveAreOutvotedThoughTheyReportFirst` failed first.

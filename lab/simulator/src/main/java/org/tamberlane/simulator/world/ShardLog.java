@@ -186,7 +186,7 @@ public final class ShardLog {
         announce(elected);
     }
 
-    /** A real leader waits for three replicas' clocks before it dates a restore. */
+    /** A real leader waits for a majority of clocks that agree before it dates a restore. */
     private long medianWallMillis() {
         long[] times = world.ledgers().stream()
                 .mapToLong(LedgerNode::wallMillis)

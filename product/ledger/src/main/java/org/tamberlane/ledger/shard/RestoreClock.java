@@ -3,15 +3,17 @@ package org.tamberlane.ledger.shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 
-/** The time of a restore, from which new lease and bid ids count on. One wrong clock can't move the median of three. */
+/** The time of a restore, from which new lease and bid ids count on. A minority of wrong clocks can't move it. */
 final class RestoreClock {
-    private static final int ENOUGH_REPLICAS = 3;
-
     /** Replicas report each second. */
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long AGREEING_MILLIS = 5_000;
+
+    /** For a replica that may settle a disagreement. It may also never start. */
+    private static final long PATIENCE_NANOS = Duration.ofMinutes(1).toNanos();
 
     private @Nullable Long firstAskedNanos;
 
@@ -20,14 +22,15 @@ final class RestoreClock {
         if (firstAskedNanos == null) {
             firstAskedNanos = nowNanos;
         }
-        if (reports.size() < Math.min(members, ENOUGH_REPLICAS) && nowNanos - firstAskedNanos < PATIENCE_NANOS) {
-            return OptionalLong.empty();
-        }
-        return OptionalLong.of(reports.stream()
+        long[] times = reports.stream()
                 .mapToLong(Command.WallTime::wallMillis)
                 .sorted()
-                .skip(reports.size() / 2)
-                .findFirst()
-                .orElse(ownMillis));
+                .toArray();
+        boolean majorityAgrees = IntStream.range(members / 2, times.length)
+                .anyMatch(last -> times[last] - times[last - members / 2] <= AGREEING_MILLIS);
+        if (!majorityAgrees && times.length < members && nowNanos - firstAskedNanos < PATIENCE_NANOS) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(times.length == 0 ? ownMillis : times[times.length / 2]);
     }
 }

@@ -8,19 +8,36 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 
 class RestoreClockTest {
+    private static final long AHEAD = 864_000_000;
+    private static final long SECOND = 1_000_000_000;
+
     private final RestoreClock clock = new RestoreClock();
 
     @Test
     void aLeadersWrongClockIsOutvoted() {
-        assertThat(clock.read(reports(9_000, 100), 5, 9_000, 0)).isEmpty();
-        assertThat(clock.read(reports(9_000, 100, 101), 5, 9_000, 1)).hasValue(101);
-        assertThat(clock.read(reports(1, 100, 101), 5, 1, 2)).hasValue(100);
+        assertThat(clock.read(reports(AHEAD, 100), 3, AHEAD, 0)).isEmpty();
+        assertThat(clock.read(reports(AHEAD, 100, 101), 3, AHEAD, 1)).hasValue(101);
+        assertThat(clock.read(reports(100, AHEAD, AHEAD + 1), 3, 100, 2)).hasValue(AHEAD);
+    }
+
+    @Test
+    void twoWrongClocksOfFiveAreOutvotedThoughTheyReportFirst() {
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100), 5, AHEAD, 0)).isEmpty();
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101), 5, AHEAD, 20 * SECOND))
+                .isEmpty();
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101, 102), 5, AHEAD, 21 * SECOND))
+                .hasValue(102);
+    }
+
+    @Test
+    void aMajorityThatAgreesWaitsForNobody() {
+        assertThat(clock.read(reports(100, 101, 102), 5, 100, 0)).hasValue(101);
     }
 
     @Test
     void aMissingReplicaOnlyDelaysTheRestore() {
-        assertThat(clock.read(reports(100, 101), 3, 100, 0)).isEmpty();
-        assertThat(clock.read(reports(100, 101), 3, 100, 5_000_000_000L)).hasValue(101);
+        assertThat(clock.read(reports(100, 101, AHEAD), 5, 100, 0)).isEmpty();
+        assertThat(clock.read(reports(100, 101, AHEAD), 5, 100, 60 * SECOND)).hasValue(101);
     }
 
     private static List<Command.WallTime> reports(long... millis) {
