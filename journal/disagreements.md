@@ -27,3 +27,6 @@ In three we left the code as it is, against the letter of the interface or a rul
 - **A win's day.** A win whose day is already final is written off on the day that it arrives. Putting it on its bid's day would change a line that may have been invoiced. It is charged to no budget, and its line has the bid's time.
 - **An exchange's own code in `bcat`** blocks a creative that states the very same code. The ruling says that such an entry blocks nothing, so that it can't stop every campaign. To send an ad that declares the blocked code would be a forbidden bid, and would weaken a documented promise.
 - **The audit's fourth verdict,** `undecided`, exits 1. Calling it `held` would pass a run that proves nothing, and `violated` would blame the product for the exchange's stall.
+
+The same list has 23 places where the docs promised less than the brief. Most are numbered bugs. Of the rest, an import's 5 s at a frozen node is now a known issue, and two we read as meeting their ruling:
+the rule for silent exchanges counts only bids that are past their window, since a younger one may yet win; and a value that a request does not state passes a block list, since there is then nothing to judge.
