@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.tamberlane.command.ClusterFile.Node;
 import org.tamberlane.system.TestCluster;
@@ -58,13 +59,23 @@ final class Balancer implements AutoCloseable {
     }
 
     /** @param bidders two of this region, and one of another */
+    static Balancer start(String program, Path dir, List<Bidder> bidders, Front front) throws Exception {
+        return program.equals("nginx") ? nginx(dir, bidders, front) : haproxy(dir, bidders, front);
+    }
+
     static Balancer haproxy(Path dir, List<Bidder> bidders, Front front) throws Exception {
+        return haproxy(dir, bidders, front, UnaryOperator.identity());
+    }
+
+    static Balancer haproxy(Path dir, List<Bidder> bidders, Front front, UnaryOperator<String> fault) throws Exception {
         int port = freePort();
         String tls = front == Front.PLAIN ? "" : " ssl crt " + dir.resolve("region.pem");
         String text = addressed("haproxy.cfg", bidders)
                 .replace("bind :8080", "bind 127.0.0.1:" + port + tls)
+                .replace("${.FILE}", "tamberlane-" + port)
+                .replace("deploy/load-balancer", SHIPPED.toString())
                 .replace("/etc/haproxy", SHIPPED.toString());
-        Path file = Files.writeString(dir.resolve("haproxy.cfg"), text);
+        Path file = Files.writeString(dir.resolve("haproxy.cfg"), fault.apply(text));
         var command = new ProcessBuilder(HAPROXY.toString(), "-db", "-f", file.toString());
         if (front == Front.TLS_WITHOUT_TICKETS) {
             command.environment().put("OPENSSL_CONF", SHIPPED + "/no-tickets.cnf");

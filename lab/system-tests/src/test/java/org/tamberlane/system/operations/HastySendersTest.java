@@ -1,31 +1,42 @@
 package org.tamberlane.system.operations;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.system.operations.StandIn.bidRequest;
+import static org.tamberlane.system.operations.StandIn.head;
+import static org.tamberlane.system.operations.StandIn.send;
+import static org.tamberlane.system.operations.StandIn.win;
 
-import com.sun.net.httpserver.HttpServer;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.UUID;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,35 +45,110 @@ import org.tamberlane.system.operations.Balancer.Bidder;
 import org.tamberlane.system.operations.Balancer.Front;
 
 /** The shipped configurations, between senders that keep no good order and a stand-in for the bidders. */
+@Execution(ExecutionMode.SAME_THREAD)
 class HastySendersTest {
     private static final int WINS = 30;
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
-    private final Set<String> wins = ConcurrentHashMap.newKeySet();
-    private HttpServer standIn;
+    private StandIn standIn;
+    private Set<String> wins;
     private Bidder sound;
 
     @BeforeEach
     void startStandIn() throws Exception {
         assumeTrue(Balancer.areInstalled(), "needs haproxy, and nginx with Lua");
-        standIn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100, "/", call -> {
-            if (call.getRequestURI().getPath().equals("/win")) {
-                wins.add(call.getRequestURI().getQuery());
-            }
-            call.sendResponseHeaders(204, -1);
-            call.close();
-        });
-        standIn.start();
-        sound = new Bidder(standIn.getAddress().getPort(), standIn.getAddress().getPort());
+        standIn = new StandIn();
+        wins = standIn.wins;
+        sound = standIn.bidder();
     }
 
     @AfterEach
     void stopStandIn() {
         if (standIn != null) {
-            standIn.stop(0);
+            standIn.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"haproxy, PLAIN", "haproxy, TLS", "haproxy, TLS_WITHOUT_TICKETS", "nginx, PLAIN", "nginx, TLS"})
+    void everyWinArrivesThoughItsSenderLeavesAtOnce(String program, Front front) throws Exception {
+        try (Balancer balancer = start(program, Collections.nCopies(3, sound), front)) {
+            Set<String> sent = new HashSet<>();
+            for (String opening : List.of("", win("opening"))) {
+                for (int count : List.of(1, 5, 150)) {
+                    sent.addAll(sendAndLeave(balancer, front, opening, count, false));
+                    sent.addAll(sendAndLeave(balancer, front, opening, count, true));
+                }
+            }
+            TestCluster.await("every win", PATIENCE, () -> wins.containsAll(sent));
+        }
+    }
+
+    @Test
+    void nginxKeepsTheWinsOnAConnectionThatBeganWithABidRequest() throws Exception {
+        try (Balancer balancer = start("nginx", Collections.nCopies(3, sound), Front.PLAIN)) {
+            List<String> sent = sendAndLeave(balancer, Front.PLAIN, bidRequest("opening"), 5, true);
+            TestCluster.await("every win", PATIENCE, () -> wins.containsAll(sent));
+        }
+    }
+
+    @Test
+    void knownIssueHaproxyDropsWinsOnAConnectionThatBeganWithABidRequest() throws Exception {
+        try (Balancer balancer = start("haproxy", Collections.nCopies(3, sound), Front.PLAIN)) {
+            List<String> sent = sendAndLeave(balancer, Front.PLAIN, bidRequest("opening"), 5, true);
+            Thread.sleep(1_000);
+            assertThatThrownBy(() -> assertThat(wins).containsAll(sent), "a known issue is fixed")
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    /** The others are ready for anything, and then die. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/readyz/ledger", "/readyz/ledger /readyz/notices"})
+    void haproxyGivesAWinToTheLastBidderThoughItIsUnready(String failingChecks) throws Exception {
+        standIn.failingChecks.addAll(List.of(failingChecks.split(" ")));
+        var dying = new StandIn();
+        try (dying;
+                Balancer balancer = start("haproxy", List.of(dying.bidder(), sound, dying.bidder()), Front.PLAIN);
+                Socket sender = balancer.connect()) {
+            Thread.sleep(1_200); // Twice what HAProxy takes to see a change.
+            dying.close();
+            for (int i = 0; i < WINS; i++) {
+                sendWin(sender, i);
+                assertThat(head(sender)).startsWith("HTTP/1.1 204");
+            }
+            assertThat(wins).hasSize(WINS);
+        }
+    }
+
+    @Test
+    void haproxyAnswersOnAKeptConnectionWhenTheLastBidderDiesWithItsRequest() throws Exception {
+        var last = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        last.setSoTimeout((int) PATIENCE.toMillis());
+        var stillHealthy = new Bidder(last.getLocalPort(), sound.healthPort());
+        try (last;
+                Balancer balancer = start("haproxy", Collections.nCopies(3, stillHealthy), Front.PLAIN);
+                Socket exchange = balancer.connect()) {
+            // One for each of the region's two servers, so that the third request goes on a connection that is reused.
+            List<Socket> accepted = new ArrayList<>();
+            for (int i = 0; i < 2; i++) {
+                send(exchange, bidRequest(i));
+                accepted.add(last.accept());
+                head(accepted.getLast());
+                send(accepted.getLast(), "HTTP/1.1 204 No Content\r\n\r\n");
+                assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+            }
+            send(exchange, bidRequest("last"));
+            Thread.sleep(100);
+            last.close();
+            for (Socket socket : accepted) {
+                socket.setSoLinger(true, 0);
+                socket.close();
+            }
+            assertThat(head(exchange)).startsWith("HTTP/1.1 204");
         }
     }
 
@@ -88,19 +174,12 @@ class HastySendersTest {
     @ParameterizedTest
     @CsvSource({"haproxy, TLS, TLSv1.2", "haproxy, TLS_WITHOUT_TICKETS, TLSv1.3", "nginx, TLS, TLSv1.3"})
     void winsArriveFromTlsSendersThatCloseWithoutReading(String program, Front front, String version) throws Exception {
-        var bundle = new CertificateBuilder()
-                .subject("CN=localhost")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        Files.writeString(dir.resolve("region.pem"), bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         try (Balancer balancer = start(program, Collections.nCopies(3, sound), front)) {
             String agreed = "";
             for (int i = 0; i < WINS; i++) {
                 try (Socket tcp = balancer.connect()) {
                     tcp.setTcpNoDelay(true);
-                    var sender = (SSLSocket) tls.getSocketFactory().createSocket(tcp, "localhost", i, false);
+                    var sender = secured(tcp);
                     agreed = sender.getSession().getProtocol();
                     Thread.sleep(5); // For any tickets to arrive, which then turn the close into a reset.
                     sendWin(sender, i);
@@ -129,15 +208,44 @@ class HastySendersTest {
         }
     }
 
+    /** Pipelines wins while the balancer is stopped, so that it finds them together with the connection's end. */
+    private static List<String> sendAndLeave(Balancer balancer, Front front, String opening, int count, boolean resets)
+            throws Exception {
+        List<String> names =
+                Stream.generate(() -> UUID.randomUUID().toString()).limit(count).toList();
+        try (Socket tcp = balancer.connect()) {
+            tcp.setTcpNoDelay(true);
+            Socket sender = front == Front.PLAIN ? tcp : secured(tcp);
+            if (!opening.isEmpty()) {
+                send(sender, opening);
+                assertThat(head(sender)).startsWith("HTTP/1.1 204");
+            }
+            balancer.signal("STOP");
+            send(sender, names.stream().map(StandIn::win).collect(joining()));
+            tcp.setSoLinger(resets, 0);
+        }
+        balancer.signal("CONT");
+        return names;
+    }
+
+    private static SSLSocket secured(Socket tcp) throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        var socket = (SSLSocket) tls.getSocketFactory().createSocket(tcp, "localhost", tcp.getPort(), false);
+        socket.startHandshake();
+        return socket;
+    }
+
     private Balancer start(String program, List<Bidder> bidders, Front front) throws Exception {
-        return program.equals("nginx") ? Balancer.nginx(dir, bidders, front) : Balancer.haproxy(dir, bidders, front);
+        var bundle = new CertificateBuilder()
+                .subject("CN=localhost")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Files.writeString(dir.resolve("region.pem"), bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
+        return Balancer.start(program, dir, bidders, front);
     }
 
     private static void sendWin(Socket sender, int number) throws IOException {
-        send(sender, "GET /win?" + number + " HTTP/1.1\r\nHost: a\r\n\r\n");
-    }
-
-    private static void send(Socket socket, String text) throws IOException {
-        socket.getOutputStream().write(text.getBytes(US_ASCII));
+        send(sender, win(number));
     }
 }

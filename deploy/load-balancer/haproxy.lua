@@ -1,0 +1,203 @@
+-- What haproxy.cfg can't say by itself. Each of HAProxy's threads has its own copy.
+
+-- The present time.
+-- HAProxy reads its clock once in each pass of its loop, so a pause inside a pass does not show. The kernel's uptime
+-- is the only other clock within reach. It moves in steps of 10 ms.
+
+local uptime = assert(io.open("/proc/uptime"))
+uptime:setvbuf("no")
+
+local function uptime_ms()
+    uptime:seek("set")
+    return math.floor(tonumber(uptime:read(16):match("^%S+")) * 1000)
+end
+
+-- When the machine started, by the wall clock. A pause makes a measure too early, so the greatest of the last two
+-- spells counts. core.now() serves only for the first, as it leaves out pauses.
+local SPELL_MS = 500
+local started = core.now()
+local boot = started.sec * 1000 + started.usec // 1000 - uptime_ms()
+local earlier_boot, spell_ends = boot, 0
+
+local function now_ms(txn)
+    local up = uptime_ms()
+    if up >= spell_ends then
+        earlier_boot, boot, spell_ends = boot, 0, up + SPELL_MS
+    end
+    boot = math.max(boot, txn.f:date(0, "ms") - up)
+    return math.max(boot, earlier_boot) + up
+end
+
+core.register_fetches("now_ms", now_ms)
+
+-- Notices whose senders left.
+-- HAProxy's HTTP side drops what it has read from a connection that fails. So a filter on the relay in front of it
+-- notes each request line, and strikes it off when its answer passes. Those that remain at the end are sent again.
+-- A notice is all in its URL, and is safe to repeat.
+
+local HTTP_SIDE = os.getenv("TAMBERLANE_INSIDE") .. "/http"
+local LONGEST_LINE = 65536
+local LONGEST_NOTICE = 16384
+-- More than fits in the buffers between the relay and the HTTP side, so only a body that mimics requests gets there.
+local MOST_NOTED_BYTES = 1 << 20
+local MOST_WAITING_BYTES = 64 << 20
+local COURIERS = 64
+local MOST_FAILURES = 5
+
+-- The relays that have ended with requests unanswered, in a queue.
+local waiting, first, last, waiting_bytes = {}, 1, 0, 0
+
+local function enqueue(relay)
+    last = last + 1
+    waiting[last] = relay
+    waiting_bytes = waiting_bytes + relay.bytes
+end
+
+local function dequeue()
+    local relay = waiting[first]
+    waiting[first], first = nil, first + 1
+    waiting_bytes = waiting_bytes - relay.bytes
+    return relay
+end
+
+local function size_of(target)
+    return #target + 64
+end
+
+local Relay = { id = "relay", flags = 0 }
+Relay.__index = Relay
+
+function Relay:new()
+    local state = { targets = {}, asked = 0, answered = 0, bytes = 0, unfinished = {}, to_skip = 0, open_channels = 0 }
+    return setmetatable(state, Relay)
+end
+
+function Relay:note_request(line)
+    -- After a body, a request starts in mid-line.
+    local target = line:match("%u (%S+) HTTP/1%.%d\r?$")
+    if target and self.bytes < MOST_NOTED_BYTES then
+        self.asked = self.asked + 1
+        self.targets[self.asked] = target
+        self.bytes = self.bytes + size_of(target)
+    end
+end
+
+function Relay:strike_off()
+    self.answered = self.answered + 1
+    self.bytes = self.bytes - size_of(self.targets[self.answered])
+    self.targets[self.answered] = nil
+end
+
+function Relay:note_answer(line)
+    if self.answered < self.asked and line:find("HTTP/1%.%d [2-5]%d%d [%a -]*\r$") then
+        self:strike_off()
+    end
+end
+
+-- The oldest notice that has had no answer.
+function Relay:next_notice()
+    while self.answered < self.asked do
+        local target = self.targets[self.answered + 1]
+        if #target <= LONGEST_NOTICE and (target:find("/win/", 1, true) or target:find("/loss/", 1, true)) then
+            return target
+        end
+        self:strike_off()
+    end
+end
+
+function Relay:start_analyze(_, channel)
+    self.open_channels = self.open_channels + 1
+    filter.register_data_filter(self, channel)
+end
+
+function Relay:read_lines(bytes, note)
+    local text, from = (self.unfinished[note] or "") .. bytes, 1
+    for to in text:gmatch("()\n") do
+        note(self, text:sub(from, to - 1))
+        from = to + 1
+    end
+    self.unfinished[note] = text:sub(math.max(from, #text - LONGEST_LINE))
+end
+
+-- Bid requests may follow a notice, and a pause may come between the HTTP side and the relay. So this turns each
+-- late bid into a no-bid, and takes the deadline off the others.
+function Relay:without_late_bids(txn, bytes)
+    local kept, from = {}, self.to_skip + 1
+    while true do
+        local start, stop, head = bytes:find("(HTTP/1%.%d 200 %a*\r\n.-\r\n)\r\n", from)
+        if not start then
+            break
+        end
+        kept[#kept + 1] = bytes:sub(from, start - 1)
+        from = stop + 1
+        local deadline = tonumber(head:match("\ntamberlane%-deadline: (%d+)"))
+        if deadline and deadline < now_ms(txn) then
+            kept[#kept + 1] = "HTTP/1.1 204 No Content\r\n" .. (head:match("\n(connection: .-\n)") or "") .. "\r\n"
+            from = from + tonumber(head:match("\ncontent%-length: (%d+)"))
+        else
+            kept[#kept + 1] = head:gsub("tamberlane%-deadline: %d+\r\n", "") .. "\r\n"
+        end
+    end
+    self.to_skip = math.max(0, from - 1 - #bytes)
+    return table.concat(kept) .. bytes:sub(from)
+end
+
+function Relay:tcp_payload(txn, channel)
+    local bytes = channel:input() > 0 and channel:data() or ""
+    if not channel:is_resp() then
+        return self:read_lines(bytes, self.note_request)
+    end
+    self:read_lines(bytes, self.note_answer)
+    local timely = self:without_late_bids(txn, bytes)
+    if timely ~= bytes then
+        channel:set(timely)
+    end
+end
+
+function Relay:end_analyze(txn, channel)
+    if not channel:is_resp() then
+        -- What came together with a reset has not been passed on.
+        self:read_lines(txn.sf:req_payload(0, 0), self.note_request)
+    end
+    self.open_channels = self.open_channels - 1
+    if self.open_channels == 0 and waiting_bytes < MOST_WAITING_BYTES and self:next_notice() then
+        self.unfinished, self.failures = {}, 0
+        enqueue(self)
+    end
+end
+
+core.register_filter("relay", Relay, function(class)
+    return class
+end)
+
+-- HAProxy 2.6 spins, and then aborts, if a Lua socket holds an answer that nobody reads. So a task has only one socket.
+local function is_answered(target)
+    local socket = core.tcp()
+    socket:settimeout(60)
+    local answer = socket:connect(HTTP_SIDE)
+        and socket:send("GET " .. target .. " HTTP/1.1\r\nHost: balancer\r\nConnection: close\r\n\r\n")
+        and socket:receive(1)
+    socket:close()
+    return answer
+end
+
+-- Senders take turns, with one notice each, so one that left many behind takes no more than if it had stayed.
+for courier = 1, COURIERS do
+    core.register_task(function()
+        while true do
+            while first > last do
+                core.msleep(100 + 3 * courier)
+            end
+            local relay = dequeue()
+            if is_answered(relay:next_notice()) then
+                relay:strike_off()
+            else
+                relay.failures = relay.failures + 1
+                core.msleep(1000)
+            end
+            if relay.failures < MOST_FAILURES and relay:next_notice() then
+                enqueue(relay)
+            end
+        end
+    end)
+end

@@ -1,0 +1,158 @@
+package org.tamberlane.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.system.operations.StandIn.SLOW_MILLIS;
+import static org.tamberlane.system.operations.StandIn.bidRequest;
+import static org.tamberlane.system.operations.StandIn.head;
+import static org.tamberlane.system.operations.StandIn.send;
+import static org.tamberlane.system.operations.StandIn.win;
+
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.system.TestCluster;
+import org.tamberlane.system.operations.Balancer.Front;
+
+/** How the shipped configurations date requests, and what they do with a bid that is past its deadline. */
+@Execution(ExecutionMode.SAME_THREAD)
+class BalancerClocksTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @TempDir
+    Path dir;
+
+    private StandIn standIn;
+
+    @BeforeEach
+    void startStandIn() throws Exception {
+        assumeTrue(Balancer.areInstalled(), "needs haproxy, and nginx with Lua");
+        standIn = new StandIn();
+    }
+
+    @AfterEach
+    void stopStandIn() {
+        if (standIn != null) {
+            standIn.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"haproxy, true", "haproxy, false", "nginx, true", "nginx, false"})
+    void aPipelinedRequestIsDatedBeforeItsWaitAndTheNextIsNot(String program, boolean behindWin) throws Exception {
+        String slow = behindWin ? win("slow") : bidRequest("slow");
+        try (Balancer balancer = start(program)) {
+            for (int gapMillis : List.of(0, 50)) {
+                // A busy machine may make the balancer answer in the bidder's place, or date any request too early.
+                TestCluster.await("a fresh date after a pipeline", PATIENCE, () -> {
+                    standIn.stamps.clear();
+                    try (Socket exchange = balancer.connect()) {
+                        exchange.setTcpNoDelay(true);
+                        send(exchange, gapMillis == 0 ? slow + bidRequest("behind") : slow);
+                        Thread.sleep(gapMillis);
+                        send(exchange, gapMillis == 0 ? "" : bidRequest("behind"));
+                        long midway = System.currentTimeMillis() + SLOW_MILLIS / 2;
+                        head(exchange);
+                        head(exchange);
+                        send(exchange, bidRequest("fresh"));
+                        head(exchange);
+                        if (!standIn.stamps.containsKey("behind")) {
+                            return false;
+                        }
+                        assertThat(standIn.stamps.get("behind")).isLessThan(midway);
+                        return standIn.stamps.getOrDefault("fresh", 0L) > midway;
+                    }
+                });
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void timeInTheAcceptQueueCounts(String program) throws Exception {
+        List<Socket> crowd = new ArrayList<>();
+        try (Balancer balancer = start(program)) {
+            balancer.signal("STOP");
+            for (int i = 0; i < 1_000; i++) {
+                crowd.add(balancer.connect());
+                send(crowd.getLast(), bidRequest(i));
+            }
+            long midway = System.currentTimeMillis() + SLOW_MILLIS / 2;
+            Thread.sleep(SLOW_MILLIS);
+            balancer.signal("CONT");
+            for (Socket exchange : crowd) {
+                assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+            }
+            assertThat(Collections.max(standIn.stamps.values())).isLessThan(midway);
+        } finally {
+            for (Socket exchange : crowd) {
+                exchange.close();
+            }
+        }
+    }
+
+    /** The pause is a rule that spins, before the deadline is checked. */
+    @Test
+    void haproxySeesAPauseInsideOnePass() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response set-var(txn.now)");
+                Socket exchange = balancer.connect()) {
+            send(exchange, bidRequest("due-150"));
+            assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+            assertTimelyBidPasses(exchange);
+        }
+    }
+
+    @Test
+    void haproxySeesAPauseOnTheWayToItsRelay() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
+                Socket exchange = balancer.connect()) {
+            send(exchange, win("opening"));
+            head(exchange);
+            send(exchange, bidRequest("due-150"));
+            assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+            assertTimelyBidPasses(exchange);
+        }
+    }
+
+    private static void assertTimelyBidPasses(Socket exchange) throws Exception {
+        TestCluster.await("a bid", PATIENCE, () -> {
+            send(exchange, bidRequest("due-60000"));
+            String head = head(exchange);
+            assertThat(head).startsWith("HTTP/1.1 20").doesNotContainIgnoringCase("deadline");
+            return head.startsWith("HTTP/1.1 200");
+        });
+        assertThat(exchange.getInputStream().readNBytes(2)).asString().isEqualTo("{}");
+    }
+
+    private Balancer haproxyThatStallsBefore(String rule) throws Exception {
+        Path stall = Files.writeString(dir.resolve("stall.lua"), """
+                core.register_fetches("stall", function()
+                    local stop = os.clock() + 0.3
+                    while os.clock() < stop do end
+                    return 0
+                end)
+                """);
+        return Balancer.haproxy(dir, Collections.nCopies(3, standIn.bidder()), Front.PLAIN, text -> {
+            assertThat(text).containsOnlyOnce(rule);
+            return text.replace("\nglobal\n", "\nglobal\n    nbthread 1\n    lua-load-per-thread " + stall + "\n")
+                    .replace(rule, "    http-response set-var(txn.stall) lua.stall\n" + rule);
+        });
+    }
+
+    private Balancer start(String program) throws Exception {
+        return Balancer.start(program, dir, Collections.nCopies(3, standIn.bidder()), Front.PLAIN);
+    }
+}
