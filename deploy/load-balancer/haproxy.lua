@@ -12,23 +12,45 @@ local function uptime_ms()
     return math.floor(tonumber(uptime:read(16):match("^%S+")) * 1000)
 end
 
+-- Moves with HAProxy's passes, but leaves out some pauses of the whole process.
+local function pass_ms()
+    local now = core.now()
+    return now.sec * 1000 + now.usec // 1000
+end
+
 -- When the machine started, by the wall clock. A pause makes a measure too early, so the greatest of the last two
--- spells counts. core.now() serves only for the first, as it leaves out pauses.
+-- spells counts.
 local SPELL_MS = 500
-local started = core.now()
-local boot = started.sec * 1000 + started.usec // 1000 - uptime_ms()
+local boot = pass_ms() - uptime_ms()
 local earlier_boot, spell_ends = boot, 0
 
-local function now_ms(txn)
+local function now_ms(pass_began_ms)
     local up = uptime_ms()
     if up >= spell_ends then
         earlier_boot, boot, spell_ends = boot, 0, up + SPELL_MS
     end
-    boot = math.max(boot, txn.f:date(0, "ms") - up)
+    boot = math.max(boot, tonumber(pass_began_ms) - up)
     return math.max(boot, earlier_boot) + up
 end
 
-core.register_fetches("now_ms", now_ms)
+core.register_converters("now_ms", now_ms)
+
+-- The time up to which this thread has read its sockets. It does for one thread what proc.awake does for all.
+
+local awake = pass_ms()
+
+core.register_task(function()
+    local ticks = { awake, awake, awake, awake }
+    while true do
+        table.insert(ticks, pass_ms())
+        awake = math.min(math.max(awake + 10, table.remove(ticks, 1)), pass_ms())
+        core.msleep(3)
+    end
+end)
+
+core.register_converters("thread_awake_ms", function(pass_began_ms)
+    return tonumber(pass_began_ms) - (pass_ms() - awake)
+end)
 
 -- Notices whose senders left.
 -- HAProxy's HTTP side drops what it has read from a connection that fails. So a filter on the relay in front of it
@@ -131,7 +153,7 @@ function Relay:without_late_bids(txn, bytes)
         kept[#kept + 1] = bytes:sub(from, start - 1)
         from = stop + 1
         local deadline = tonumber(head:match("\ntamberlane%-deadline: (%d+)"))
-        if deadline and deadline < now_ms(txn) then
+        if deadline and deadline < now_ms(txn.f:date(0, "ms")) then
             kept[#kept + 1] = "HTTP/1.1 204 No Content\r\n" .. (head:match("\n(connection: .-\n)") or "") .. "\r\n"
             from = from + tonumber(head:match("\ncontent%-length: (%d+)"))
         else

@@ -85,18 +85,19 @@ class BalancerClocksTest {
     void timeInTheAcceptQueueCounts(String program) throws Exception {
         List<Socket> crowd = new ArrayList<>();
         try (Balancer balancer = start(program)) {
+            Thread.sleep(100); // For its clock to start.
             balancer.signal("STOP");
-            for (int i = 0; i < 1_000; i++) {
+            for (int i = 0; i < 2_000; i++) {
                 crowd.add(balancer.connect());
                 send(crowd.getLast(), bidRequest(i));
             }
-            long midway = System.currentTimeMillis() + SLOW_MILLIS / 2;
+            long allSent = System.currentTimeMillis();
             Thread.sleep(SLOW_MILLIS);
             balancer.signal("CONT");
             for (Socket exchange : crowd) {
                 assertThat(head(exchange)).startsWith("HTTP/1.1 204");
             }
-            assertThat(Collections.max(standIn.stamps.values())).isLessThan(midway);
+            assertThat(Collections.max(standIn.stamps.values())).isLessThan(allSent + SLOW_MILLIS / 4);
         } finally {
             for (Socket exchange : crowd) {
                 exchange.close();
@@ -127,6 +128,24 @@ class BalancerClocksTest {
         }
     }
 
+    @Test
+    void haproxySeesAPauseOfOneThread() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
+                Socket first = balancer.connect();
+                Socket second = balancer.connect()) {
+            TestCluster.await("a request during the pause", PATIENCE, () -> {
+                send(first, bidRequest("first"));
+                Thread.sleep(50);
+                send(second, bidRequest("second"));
+                long sent = System.currentTimeMillis();
+                head(first);
+                head(second);
+                assertThat(standIn.stamps.getOrDefault("second", 0L)).isLessThan(sent + 100);
+                return standIn.stamps.containsKey("second");
+            });
+        }
+    }
+
     private static void assertTimelyBidPasses(Socket exchange) throws Exception {
         TestCluster.await("a bid", PATIENCE, () -> {
             send(exchange, bidRequest("due-60000"));
@@ -147,7 +166,8 @@ class BalancerClocksTest {
                 """);
         return Balancer.haproxy(dir, Collections.nCopies(3, standIn.bidder()), Front.PLAIN, text -> {
             assertThat(text).containsOnlyOnce(rule);
-            return text.replace("\nglobal\n", "\nglobal\n    nbthread 1\n    lua-load-per-thread " + stall + "\n")
+            return text.replace("\nglobal\n", "\nglobal\n    nbthread 2\n    lua-load-per-thread " + stall + "\n")
+                    .replaceAll("(?m)^    bind .*", "$0 thread 2")
                     .replace(rule, "    http-response set-var(txn.stall) lua.stall\n" + rule);
         });
     }
