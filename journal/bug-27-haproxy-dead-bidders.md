@@ -13,4 +13,4 @@
 
 **Cost.** A bidder that refuses one connection gets no notices until its next good check, 300 ms later.
 
-**Left open.** HAProxy picks a backend once. If every bidder that is in touch with the ledger dies at once, in both regions, a notice of that moment does not go on to a bidder that could only spool it. That is from reading.
+A notice whose ready bidders all die at once goes on to one that can only spool it, as [bug 26](bug-26-stale-spool-failure.md#haproxy-had-no-last-resort) tells.
