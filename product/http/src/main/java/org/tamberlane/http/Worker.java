@@ -135,6 +135,8 @@ final class Worker {
             receive(setAside);
             finishRound();
         }
+        boolean overdue =
+                Rations.isOverdue(ready, startNanos - sockets.clock.emptyAtNanos(), handler.longestWaitNanos());
         while (nextReady < ready) {
             int i = nextReady++;
             Connection connection = readyConnection(i);
@@ -142,8 +144,16 @@ final class Worker {
                 if (sockets.poller.hasEnded(i)) {
                     connection.socket.expectEnd();
                 }
-                receive(connection);
+                if (overdue && !connection.isPatient() && !connection.isSetAside()) {
+                    rations.setAsideOverdue(connection);
+                } else {
+                    receive(connection);
+                }
             }
+        }
+        for (Connection setAside; (setAside = rations.nextOverdue()) != null; ) {
+            setAside.setAside(false);
+            receive(setAside);
         }
         finishRound();
         sendDeferred(rations.answers());

@@ -181,6 +181,37 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aQueueThatNobodyWaitsForGivesWayToNewRequestsAndKeepsItsAge() throws Exception {
+        for (int i = 0; i < 150; i++) {
+            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        }
+        List<RawClient> queue = List.copyOf(clients);
+        RawClient fresh = connect();
+        assertThat(fresh.send(echo("a")).read().body()).isEqualTo("a");
+        outcomes.clear();
+        freeze();
+        RawClient first = queue.getFirst().send(post("/freeze", "", ""));
+        for (RawClient client : queue) {
+            client.send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "late"));
+        }
+        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
+        thaw.release();
+        frozen.acquire();
+        fresh.send(post("/freeze", "", ""));
+        thaw.release();
+        frozen.acquire();
+        int answeredFirst = outcomes.size();
+        thaw.release();
+
+        assertThat(answeredFirst).isLessThan(queue.size() / 2);
+        assertThat(first.read().status()).isEqualTo(204);
+        for (RawClient client : queue) {
+            assertThat(client.read().status()).isEqualTo(204);
+            assertThat(client.send(echo("b")).read().body()).isEqualTo("b");
+        }
+    }
+
+    @Test
     void aBusyThreadHandsConnectionsToAnother() throws Exception {
         listener.close();
         threads = 2;

@@ -159,6 +159,11 @@ abstract class ListenerRig {
         }
 
         @Override
+        public long longestWaitNanos() {
+            return TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS);
+        }
+
+        @Override
         public boolean hasRoom() {
             return !patientMustWait;
         }

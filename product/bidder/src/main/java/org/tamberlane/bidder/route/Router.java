@@ -50,6 +50,7 @@ public final class Router implements RequestHandler {
     private final Target target = new Target();
     private Settings settings;
     private NoticeUrls urls;
+    private long longestWaitNanos;
 
     public Router(
             Supplier<Settings> latestSettings,
@@ -65,6 +66,7 @@ public final class Router implements RequestHandler {
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
+        longestWaitNanos = settings.longestDefaultTmaxNanos();
         settings.exchangesByName().keySet().forEach(this::metersFor);
     }
 
@@ -74,6 +76,7 @@ public final class Router implements RequestHandler {
         if (latestSettings.get() != settings) {
             settings = latestSettings.get();
             urls = new NoticeUrls(settings);
+            longestWaitNanos = settings.longestDefaultTmaxNanos();
             knownRoutes.clear();
         }
         for (int i = 0; i < knownRoutes.size(); i++) {
@@ -101,6 +104,11 @@ public final class Router implements RequestHandler {
             case NoticeUrls.WIN, NoticeUrls.LOSS -> notices.isOurs(target, urls) ? Kind.PATIENT : Kind.KEYLESS;
             default -> Kind.KEYLESS;
         };
+    }
+
+    @Override
+    public long longestWaitNanos() {
+        return longestWaitNanos;
     }
 
     @Override

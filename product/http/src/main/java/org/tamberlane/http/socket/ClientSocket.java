@@ -98,14 +98,22 @@ public final class ClientSocket {
         watch(Poller.HANG_UP);
     }
 
+    /** Says that what the last poll reported is left unread until the socket is next watched. It costs no system call. */
+    public void putOff() {
+        setReading(false);
+    }
+
     public void unwatch() {
         watch(0);
     }
 
     private void watch(int wanted) {
-        boolean read = (wanted & Poller.READ) != 0;
         thread.poller.watch(fd, watched, wanted);
         watched = wanted;
+        setReading((wanted & Poller.READ) != 0);
+    }
+
+    private void setReading(boolean read) {
         if (read != reading) {
             reading = read;
             clock.setWatched(thread.clock, read, System.nanoTime());
