@@ -12,7 +12,8 @@ import org.tamberlane.http.HttpListener;
 @Timeout(120)
 class GarbageTest {
     private static final int REQUESTS_PER_PASS = 2_000;
-    private static final int MOST_PASSES = 60;
+    /** The compiler needs about 40 on three idle processors, and more on busy ones. */
+    private static final int MOST_PASSES = 600;
 
     /** Usual ones. Rare values, such as a category in free text, do leave garbage. */
     private static final String REQUESTS = """
