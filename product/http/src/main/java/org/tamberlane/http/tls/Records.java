@@ -36,6 +36,7 @@ public final class Records {
 
     private int headerLeft = HEADER_BYTES;
     private int bodyLeft;
+    private int bodyBytes;
     private boolean established;
     private boolean ended;
 
@@ -84,6 +85,7 @@ public final class Records {
                 bodyLeft =
                         (bodyLeft << 8 | Byte.toUnsignedInt(ciphertext.get(at++))) & 0xffff; // It ends with the length.
                 headerLeft--;
+                bodyBytes = headerLeft == 0 ? bodyLeft : 0;
             } else {
                 int step = Math.min(bodyLeft, ciphertext.limit() - at);
                 at += step;
@@ -179,8 +181,9 @@ public final class Records {
         return ended;
     }
 
+    /** BoringSSL makes room for a record once it has the header. */
     public int heldBytes() {
-        return isInRecord() ? RECORD_BYTES : 0;
+        return isInRecord() ? Math.min(HEADER_BYTES + bodyBytes, RECORD_BYTES) : 0;
     }
 
     /** It is of no use after this. */

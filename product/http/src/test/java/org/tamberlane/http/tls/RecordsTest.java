@@ -114,6 +114,14 @@ class RecordsTest {
     }
 
     @Test
+    void partOfARecordCountsAsTheWholeOfItAndNotAsTheLargest() throws Exception {
+        connect(Algorithm.ecp256, "TLS_AES_128_GCM_SHA256");
+        byte[] record = say(new byte[5_000]);
+        receive(record, 0, 100);
+        assertThat(records.heldBytes()).isBetween(record.length, record.length + 100);
+    }
+
+    @Test
     void givesWhatCameBeforeADamagedRecordAndNothingAfter() throws Exception {
         connect(Algorithm.ecp256, "TLS_AES_128_GCM_SHA256");
         byte[] three = say(new byte[40_000]);

@@ -1,0 +1,59 @@
+package org.tamberlane.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tamberlane.http.RawClient.post;
+
+import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows the listener's rows in the README's known issues. Each assertion is one that a fix would pass. */
+@ParameterizedClass(name = "https {0}, kernel guard {1}")
+@CsvSource("false, true")
+@Timeout(60)
+class KnownIssuesTest extends ListenerRig {
+    @Test
+    void aWinBehindARequestOfDoubtfulLengthIsTaken() throws Exception {
+        RawClient client = connect().send("POST /gone HTTP/1.1\r\nContent-Length: x\r\n\r\n" + post("/win", "", ""));
+        assertThat(client.read().status()).isEqualTo(400);
+        listener.close();
+        expectToFail(() -> assertThat(wins).hasValue(1));
+    }
+
+    @Test
+    void aBidThatTheKernelHasTakenDoesNotLeaveLate() throws Exception {
+        int deadlineMillis = 10 * SHORT_DEADLINE_MILLIS;
+        String large = "x".repeat(250_000);
+        RawClient client = connect();
+        client.socket.setReceiveBufferSize(32 * 1024);
+        client.send(post("/echo/" + deadlineMillis, "", large));
+        boolean sent = outcomes.take();
+        Thread.sleep(deadlineMillis);
+        int arrivedBytes = client.socket.getInputStream().available();
+        // A stall of the whole deadline would show nothing.
+        if (sent) {
+            assertThat(client.read().body()).isEqualTo(large);
+            expectToFail(() -> assertThat(arrivedBytes).isGreaterThan(large.length()));
+        }
+    }
+
+    @Test
+    void moreThanAThreadCanRefuseIsAnsweredInTime() throws Exception {
+        int requests = 4 * SHORT_DEADLINE_MILLIS; // Each takes half a millisecond.
+        long startNanos = System.nanoTime();
+        RawClient client = connect().send(post("/work", "", "").repeat(requests));
+        for (int i = 0; i < requests; i++) {
+            assertThat(client.read().status()).isEqualTo(204);
+        }
+        long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        expectToFail(() -> assertThat(tookMillis).isLessThan(SHORT_DEADLINE_MILLIS));
+    }
+
+    private static void expectToFail(ThrowingCallable promise) {
+        assertThatThrownBy(promise, "a known issue is fixed").isInstanceOf(AssertionError.class);
+    }
+}
