@@ -16,5 +16,6 @@ The epoch in each token still keeps the two bids' wins apart.
 An independent tester, which was a model, then showed a way to it on real processes (`ops_restore_two_wrong_clocks`). The leader took the median of the first three reports, and two wrong clocks that report first are enough for that.
 After a later restore on right clocks, all 24 campaigns got versions below ones used before.
 
-The leader now waits until a majority of the members agree within 5 s, or all have reported. If they disagree and a node stays away, it takes the median after a minute, which is what this costs.
+The leader now waits until a majority of the members agree within a minute, or all have reported, and logs the clocks that hold it up. Our first fix gave up after a minute and took the median, and the script, which starts the fifth node only once four are ready, failed as before.
+Two against two proves nothing however long one waits, so there is no limit now. That is the cost: with nodes missing, a wrong clock must be put right first. Our copy of the script starts the fifth node once the others are ready, or after 30 s.
 `RestoreClockTest.twoWrongClocksOfFiveAreOutvotedThoughTheyReportFirst` failed first.

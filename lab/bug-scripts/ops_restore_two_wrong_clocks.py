@@ -9,7 +9,7 @@ With --control only one clock is wrong.
 
 from pathlib import Path
 
-from lib.check import in_parallel, require, run
+from lib.check import eventually, in_parallel, require, run
 from lib.fixtures import campaign
 from ops_clocks import shifted_clock
 from ops_fleet import CONTROL, Fleet, fleet_folder
@@ -22,8 +22,11 @@ def versions_after_restore(fleet: Fleet, backup: Path, budget: str) -> dict[str,
     for node in fleet.ledgers:
         fleet.wipe(node)
     in_parallel(lambda node: fleet.prepare(node, "restore", backup), fleet.ledgers)
-    fleet.start(*fleet.ledgers[:4])
+    for node in fleet.ledgers[:4]:
+        fleet.launch(node)
+    eventually(lambda: all(map(fleet.is_ready, fleet.ledgers[:4])), 30)
     fleet.start(fleet.ledgers[4])
+    require(eventually(lambda: all(map(fleet.is_ready, fleet.ledgers)), 30), "the restored ledger is not ready")
     edit = {"daily_budget": budget}
     return {name: fleet.api("PATCH", f"/v1/campaigns/{name}", edit).json()["version"] for name in NAMES}
 

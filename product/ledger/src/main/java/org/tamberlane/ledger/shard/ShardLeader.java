@@ -223,10 +223,7 @@ public final class ShardLeader {
                     new DateWait(nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             OptionalLong wallMillis = restoreClock.read(
-                    List.copyOf(wallTimeByReplica.values()),
-                    log.members().size(),
-                    System.currentTimeMillis(),
-                    System.nanoTime());
+                    List.copyOf(wallTimeByReplica.values()), log.members().size());
             if (wallMillis.isEmpty()) {
                 return;
             }

@@ -9,35 +9,31 @@ import org.tamberlane.books.command.Command;
 
 class RestoreClockTest {
     private static final long AHEAD = 864_000_000;
-    private static final long SECOND = 1_000_000_000;
 
     private final RestoreClock clock = new RestoreClock();
 
     @Test
-    void aLeadersWrongClockIsOutvoted() {
-        assertThat(clock.read(reports(AHEAD, 100), 3, AHEAD, 0)).isEmpty();
-        assertThat(clock.read(reports(AHEAD, 100, 101), 3, AHEAD, 1)).hasValue(101);
-        assertThat(clock.read(reports(100, AHEAD, AHEAD + 1), 3, 100, 2)).hasValue(AHEAD);
+    void oneWrongClockOfThreeIsOutvoted() {
+        assertThat(clock.read(reports(AHEAD, 100), 3)).isEmpty();
+        assertThat(clock.read(reports(AHEAD, 100, 101), 3)).hasValue(101);
+        assertThat(clock.read(reports(100, AHEAD, AHEAD + 1), 3)).hasValue(AHEAD);
     }
 
     @Test
     void twoWrongClocksOfFiveAreOutvotedThoughTheyReportFirst() {
-        assertThat(clock.read(reports(AHEAD, AHEAD, 100), 5, AHEAD, 0)).isEmpty();
-        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101), 5, AHEAD, 20 * SECOND))
-                .isEmpty();
-        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101, 102), 5, AHEAD, 21 * SECOND))
-                .hasValue(102);
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100), 5)).isEmpty();
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101), 5)).isEmpty();
+        assertThat(clock.read(reports(AHEAD, AHEAD, 100, 101, 102), 5)).hasValue(102);
     }
 
     @Test
     void aMajorityThatAgreesWaitsForNobody() {
-        assertThat(clock.read(reports(100, 101, 102), 5, 100, 0)).hasValue(101);
+        assertThat(clock.read(reports(100, 101, 102), 5)).hasValue(101);
     }
 
     @Test
-    void aMissingReplicaOnlyDelaysTheRestore() {
-        assertThat(clock.read(reports(100, 101, AHEAD), 5, 100, 0)).isEmpty();
-        assertThat(clock.read(reports(100, 101, AHEAD), 5, 100, 60 * SECOND)).hasValue(101);
+    void clocksThatAllDisagreeGiveTheirMedian() {
+        assertThat(clock.read(reports(100, AHEAD, 2 * AHEAD), 3)).hasValue(AHEAD);
     }
 
     private static List<Command.WallTime> reports(long... millis) {
