@@ -30,7 +30,10 @@ class FailedSeedsTest {
         "144806780758286, a bidder moved to a lease whose permit was running out",
         "830170470447, the check expected a final day to pay",
         "830170911672, the check expected a final day to pay",
-        "830170292371, a price overtook its zero past the horizon"
+        "830170292371, a price overtook its zero past the horizon",
+        "830170331864, short claims named no bids",
+        "830170890207, short claims kept money under every lease",
+        "940170460501, short claims kept too much"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
@@ -43,12 +46,7 @@ class FailedSeedsTest {
      * failure of another kind fails the test.
      */
     @ParameterizedTest(name = "{0}: {1}")
-    @CsvSource({
-        "830170331864, after it expired",
-        "830170890207, after it expired",
-        "940170460501, after it expired",
-        "940170340645, had no permit or no money",
-        "940170660168, under overload the ledger committed"
+    @CsvSource({"940170340645, under overload the ledger committed", "940170660168, under overload the ledger committed"
     })
     void failsOnlyAsIsKnown(long seed, String symptom) {
         assertNoFailureBut(symptom, Simulation.run(Simulation.Plan.ANY, seed, _ -> {}));

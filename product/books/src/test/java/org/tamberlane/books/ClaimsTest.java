@@ -3,6 +3,7 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
@@ -19,6 +21,7 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Notices;
@@ -75,6 +78,20 @@ class ClaimsTest {
         story.pass(Story.UNTIL_CLOSED - 300_000, holder);
 
         assertThat(story.held()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 2", "0, 0, 2", "0, 2, 0", "1, 1, 0", "1, 0, 0"})
+    void aGroupKeepsItsAmountOnlyUnderItsLeaseAndGeneration(int leasesOn, int generation, int held) {
+        var listed = List.of(new Claim(new AccountId(holder.lease, waiting.campaign() + 1, 1), 100 * DOLLAR));
+        var group = new ClaimGroup(holder.lease + leasesOn, generation, 2 * DOLLAR, IntList.of(waiting.campaign()));
+        story.pass(300_000, holder);
+        story.apply(new Command.Keep(
+                new Claims(0, TAKER, stampMillis(), listed, new BitSet(), 0, List.of(), List.of(group))));
+        story.restart();
+        story.pass(Story.UNTIL_CLOSED - 300_000, holder);
+
+        assertThat(story.held()).isEqualTo(held);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.tamberlane.books.leader;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +13,7 @@ import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Message.Claims;
 
 /** Picks the claims that the log needs, and cuts them down. */
@@ -57,7 +60,22 @@ final class NeededClaims {
                         Math.max(0, claim.nanoUsd() - settledNanoUsd.getOrDefault(claim.account(), 0L))))
                 .toList();
         BitSet existing = claims.otherCampaigns().get(0, state.campaigns().size());
+        List<ClaimGroup> groups =
+                claims.groups().stream().map(this::withExistingCampaigns).toList();
         return new Claims(
-                claims.shard(), claims.taker(), claims.stampMillis(), largest, existing, claims.otherNanoUsd());
+                claims.shard(),
+                claims.taker(),
+                claims.stampMillis(),
+                largest,
+                existing,
+                claims.otherNanoUsd(),
+                List.of(),
+                groups);
+    }
+
+    private ClaimGroup withExistingCampaigns(ClaimGroup group) {
+        int count = state.campaigns().size();
+        IntList existing = IntArrayList.toList(group.campaigns().intStream().filter(number -> number < count));
+        return new ClaimGroup(group.brokerLease(), group.generation(), group.nanoUsd(), existing);
     }
 }

@@ -222,13 +222,18 @@ final class Accounts {
         return lease(account).hasEnded() ? 0 : sum;
     }
 
-    /** Takes what a report says beside its totals. What a dead bidder was holding is kept out of the day's count of bids. */
-    void note(int account, Report report, long newlyUsedNanoUsd) {
+    /**
+     * Takes what a report says beside its totals. What a dead bidder was holding is kept out of the day's count of bids.
+     *
+     * @return how much of the newly used money that is
+     */
+    long note(int account, Report report, long newlyUsedNanoUsd) {
         beforeChange(account);
         mark(account, URGENT, report.urgent());
-        long newlyForfeited = report.forfeitedNanoUsd() - rows.get(account, FORFEITED);
+        long newlyForfeited = Math.clamp(report.forfeitedNanoUsd() - rows.get(account, FORFEITED), 0, newlyUsedNanoUsd);
         rows.set(account, FORFEITED, report.forfeitedNanoUsd());
-        sums.rows.add(countedOn(account), Sums.USED, -Math.clamp(newlyForfeited, 0, newlyUsedNanoUsd));
+        sums.rows.add(countedOn(account), Sums.USED, -newlyForfeited);
+        return newlyForfeited;
     }
 
     /** Books a change of the holder's totals. Used money must have been added to a period. */
@@ -323,6 +328,7 @@ final class Accounts {
                 has(account, URGENT),
                 0,
                 rows.get(account, FORFEITED),
+                0,
                 0);
         out.record(report, Parts::writeReport).number(rows.getInt(account, EPOCH_DAY));
         out.number(lease(account).id()).number(rows.get(account, GRANTED));

@@ -1,20 +1,15 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NoticeFields;
@@ -61,7 +56,7 @@ final class Claimants {
     private final Timeline timeline;
 
     /** The sums of the standing claims, worked out when they are next asked for. */
-    private @Nullable ToLongFunction<AccountId> sums;
+    private @Nullable ClaimSums sums;
 
     Claimants(Timeline timeline, SilentLeases silent) {
         this.silent = silent;
@@ -134,9 +129,10 @@ final class Claimants {
             return 0;
         }
         if (sums == null) {
-            sums = sumClaims();
+            sums = new ClaimSums(
+                    byTaker.values().stream().map(claimant -> claimant.claims).toList());
         }
-        return sums.applyAsLong(account);
+        return sums.nanoUsd(account);
     }
 
     /** Those of the first so many campaigns for which the standing claims may ask money of a lease before this one. */
@@ -144,6 +140,14 @@ final class Claimants {
         var claimed = new BitSet();
         for (Claimant claimant : byTaker.values()) {
             claimed.or(claimant.claims.otherCampaigns().get(0, campaigns));
+            for (ClaimGroup group : claimant.claims.groups()) {
+                if (group.brokerLease() < lease) {
+                    group.campaigns()
+                            .intStream()
+                            .filter(number -> number < campaigns)
+                            .forEach(claimed::set);
+                }
+            }
             for (Claim claim : claimant.claims.largest()) {
                 AccountId account = claim.account();
                 if (claim.nanoUsd() > 0 && account.brokerLease() < lease && account.campaign() < campaigns) {
@@ -152,31 +156,6 @@ final class Claimants {
             }
         }
         return claimed;
-    }
-
-    private ToLongFunction<AccountId> sumClaims() {
-        var byAccount = new Object2LongOpenHashMap<AccountId>();
-        List<Claims> withOthers = new ArrayList<>();
-        for (Claimant claimant : byTaker.values()) {
-            Claims claims = claimant.claims;
-            claims.largest().forEach(claim -> byAccount.mergeLong(claim.account(), claim.nanoUsd(), Claim::sum));
-            if (!claims.otherCampaigns().isEmpty()) {
-                withOthers.add(claims);
-            }
-        }
-        // Only for the campaigns that are asked about, since a bitmap may name any number.
-        var byCampaign = new Int2LongOpenHashMap();
-        IntToLongFunction unlisted = campaign -> unlistedNanoUsd(withOthers, campaign);
-        return account ->
-                Claim.sum(byAccount.getLong(account), byCampaign.computeIfAbsent(account.campaign(), unlisted));
-    }
-
-    private static long unlistedNanoUsd(List<Claims> all, int campaign) {
-        long nanoUsd = 0;
-        for (Claims claims : all) {
-            nanoUsd = Claim.sum(nanoUsd, claims.otherCampaigns().get(campaign) ? claims.otherNanoUsd() : 0);
-        }
-        return nanoUsd;
     }
 
     /** Whether this win's money was kept when its period closed, and has been since. */

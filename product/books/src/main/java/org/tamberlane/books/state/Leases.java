@@ -186,8 +186,14 @@ final class Leases {
                 || returned > 0
                 || report.wantedNanoUsd() != accounts.rows.get(account, Accounts.WANTED)
                 || report.urgent() != accounts.has(account, Accounts.URGENT)) {
-            accounts.note(account, report, used);
-            periods.use(account, Math.min(report.usedStampMillis(), lease.newestStampMillis), used);
+            long forfeited = accounts.note(account, report, used);
+            long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
+            long forfeitStampMillis = Math.clamp(report.usedStampMillis() - report.forfeitAgeMillis(), 0, stampMillis);
+            long earlier = timeline.format() >= Format.DATED_FORFEITS && timeline.isOfEarlierWindow(forfeitStampMillis)
+                    ? forfeited
+                    : 0;
+            periods.use(account, forfeitStampMillis, earlier);
+            periods.use(account, stampMillis, used - earlier);
             accounts.report(account, used, returned, report.wantedNanoUsd());
         }
         return true;

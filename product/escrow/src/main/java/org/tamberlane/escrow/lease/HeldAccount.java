@@ -8,7 +8,7 @@ public class HeldAccount extends Totals {
     /** The newest stamp under which any of the used money may have been spent. */
     public static final int USED_STAMP = Totals.WIDTH;
 
-    /** The part of the used money that a holder further down still had when its lease expired. */
+    /** See {@link Report#forfeitedNanoUsd}. */
     public static final int FORFEITED = USED_STAMP + 1;
 
     static final int REPORTED_USED = FORFEITED + 1;
@@ -79,6 +79,11 @@ public class HeldAccount extends Totals {
         return 0;
     }
 
+    /** See {@link Report#forfeitAgeMillis}. */
+    protected long forfeitAgeMillis() {
+        return 0;
+    }
+
     final Report report() {
 
         return new Report(
@@ -90,7 +95,8 @@ public class HeldAccount extends Totals {
                 is(URGENT),
                 get(USED_STAMP),
                 get(FORFEITED),
-                (int) Math.max(0, get(DELAY_SECONDS)));
+                (int) Math.max(0, get(DELAY_SECONDS)),
+                forfeitAgeMillis());
     }
 
     static long key(int campaign, int generation) {

@@ -225,11 +225,12 @@ public sealed interface Message {
      *
      * @param taker as in those wins' {@link Custody}
      * @param stampMillis about the newest that the bidder has heard, so the claims of one that has gone deaf expire
-     * @param largest at most {@link #MOST_LISTED}
-     * @param otherCampaigns those of the accounts that are not listed
+     * @param largest at most {@link #MOST_LISTED} accounts, which include the largest
+     * @param otherCampaigns those of the accounts that are neither listed nor in a group
      * @param otherNanoUsd the most that is claimed in any of those accounts
-     * @param bids those that {@code largest} sums, so that the leader can leave out the ones on record; none if there are
-     *     more than {@link #MOST_LISTED}
+     * @param bids up to {@link #MOST_LISTED} of those that {@code largest} sums, so that the leader can leave out the
+     *     ones on record
+     * @param groups the accounts that are not listed, unless they are too many
      */
     record Claims(
             int shard,
@@ -238,11 +239,12 @@ public sealed interface Message {
             List<Claim> largest,
             BitSet otherCampaigns,
             long otherNanoUsd,
-            List<Bid> bids)
+            List<Bid> bids,
+            List<ClaimGroup> groups)
             implements Message {
         public static final int MOST_LISTED = 1_000;
 
-        /** Claims that name no bids. */
+        /** Claims that name no bids, and have no groups. */
         public Claims(
                 int shard,
                 long taker,
@@ -250,12 +252,15 @@ public sealed interface Message {
                 List<Claim> largest,
                 BitSet otherCampaigns,
                 long otherNanoUsd) {
-            this(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, List.of());
+            this(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, List.of(), List.of());
         }
 
         /** How many items it takes to send or log. */
         public int size() {
-            return 1 + Math.max(largest.size(), bids.size()) + otherCampaigns.length() / Long.SIZE;
+            return 1
+                    + Math.max(largest.size(), bids.size())
+                    + otherCampaigns.length() / Long.SIZE
+                    + groups.stream().mapToInt(ClaimGroup::size).sum();
         }
 
         public boolean isEmpty() {

@@ -21,6 +21,7 @@ public final class MessageLimits {
     private static final int MOST_TEXT_BYTES_OF_A_LOSS = 100;
     private static final int MOST_OTHER_BYTES_OF_A_NOTICE = 160;
     private static final int MOST_SOURCES = 1_000;
+    private static final int MOST_GROUPS = 5_000;
     private static final int MOST_REPORTS = 30_000;
     private static final int MOST_CAMPAIGNS = 1 << 22;
 
@@ -60,6 +61,7 @@ public final class MessageLimits {
                 claims.largest().size() <= Claims.MOST_LISTED
                         && claims.bids().size() <= Claims.MOST_LISTED
                         && claims.bids().stream().allMatch(MessageLimits::hasNoText)
+                        && claims.groups().size() <= MOST_GROUPS
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
                 bytesOf(batch, Format.RECORDS) <= mostNoticesBytes

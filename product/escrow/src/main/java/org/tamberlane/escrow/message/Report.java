@@ -6,8 +6,10 @@ package org.tamberlane.escrow.message;
  * @param wantedNanoUsd the total that it wants granted; the only total that may fall
  * @param urgent requests are waiting for that money, which otherwise would only stand ready
  * @param usedStampMillis the newest stamp under which any of the used money may have been spent
- * @param forfeitedNanoUsd the part of the used money that a dead bidder was holding, which is no evidence of bids
+ * @param forfeitedNanoUsd the part of the used money that a dead bidder was holding, which is no evidence of bids, and the
+ *     little that reached a broker after its win window had been changed
  * @param delaySeconds about how long after its recent bids their ads may be shown, for the pacer
+ * @param forfeitAgeMillis how much older than {@code usedStampMillis} the stamps of all the forfeited money are
  */
 public record Report(
         int campaign,
@@ -18,7 +20,12 @@ public record Report(
         boolean urgent,
         long usedStampMillis,
         long forfeitedNanoUsd,
-        int delaySeconds) {
+        int delaySeconds,
+        long forfeitAgeMillis) {
+    public Report {
+        forfeitAgeMillis = forfeitedNanoUsd == 0 ? 0 : forfeitAgeMillis;
+    }
+
     /** With nothing forfeited, and no delay. */
     public Report(
             int campaign,
@@ -28,6 +35,6 @@ public record Report(
             long wantedNanoUsd,
             boolean urgent,
             long usedStampMillis) {
-        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0, 0);
+        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0, 0, 0);
     }
 }

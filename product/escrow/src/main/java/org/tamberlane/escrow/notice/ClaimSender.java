@@ -1,13 +1,9 @@
 package org.tamberlane.escrow.notice;
 
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
 
@@ -69,13 +65,19 @@ final class ClaimSender {
      *
      * @param mostListed accounts that a message may list, beyond which it only bounds their amounts
      */
-    void send(long stampMillis, Map<Long, Due> byTaker, int mostListed, boolean knowsInherited, long nowNanos) {
+    void send(
+            long stampMillis,
+            Map<Long, Due> byTaker,
+            int mostListed,
+            int format,
+            boolean knowsInherited,
+            long nowNanos) {
         byTaker.keySet().forEach(each -> withdrawalsByTaker.put(each, WITHDRAWALS));
         int longest = 0;
         for (Map.Entry<Long, Integer> each : withdrawalsByTaker.entrySet()) {
             if (knowsInherited || each.getKey() == taker) {
                 Due due = byTaker.getOrDefault(each.getKey(), Due.NONE);
-                Claims claims = summarise(each.getKey(), stampMillis, due, mostListed);
+                Claims claims = ClaimSummary.of(shard, each.getKey(), stampMillis, due, mostListed, format);
                 longest = Math.max(longest, claims.largest().size());
                 each.setValue(each.getValue() - (claims.isEmpty() ? 1 : 0));
                 out.accept(claims, nowNanos);
@@ -85,24 +87,5 @@ final class ClaimSender {
         claimedStampMillis = stampMillis;
         long furtherNanos = mostListed < Claims.MOST_LISTED ? SLOW_FURTHER_GAP_NANOS : FURTHER_GAP_NANOS;
         nextNanos = nowNanos + GAP_NANOS + furtherNanos * longest / mostListed;
-    }
-
-    private Claims summarise(long claimant, long stampMillis, Due due, int mostListed) {
-        List<Claim> largestFirst = due.nanoUsdByAccount().entrySet().stream()
-                .map(each -> new Claim(each.getKey(), each.getValue()))
-                .sorted(Comparator.comparingLong(Claim::nanoUsd).reversed())
-                .toList();
-        int listed = Math.min(largestFirst.size(), mostListed);
-        List<Claim> others = largestFirst.subList(listed, largestFirst.size());
-        var otherCampaigns = new BitSet();
-        others.forEach(claim -> otherCampaigns.set(claim.account().campaign()));
-        return new Claims(
-                shard,
-                claimant,
-                stampMillis,
-                List.copyOf(largestFirst.subList(0, listed)),
-                otherCampaigns,
-                others.isEmpty() ? 0 : others.getFirst().nanoUsd(),
-                others.isEmpty() && due.bids().size() <= mostListed ? due.bids() : List.of());
     }
 }

@@ -13,14 +13,10 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NoticeCursor;
 import org.tamberlane.escrow.wire.PackedNotices;
 
-/**
- * One count, by taker, of the uncommitted wins whose period can close while claims under a stamp stand. From {@link
- * Format#LONG_CLAIMS} on that is all of them, since claims outlast a window.
- */
+/** One count, by taker, of the uncommitted wins up to some stamp. */
 final class DueWins {
     /** For wins that have been in no count yet. */
     static final long UNCOUNTED = -1;
@@ -28,9 +24,14 @@ final class DueWins {
     /** Periods close in steps, and a stamp is ahead of ledger time. */
     private static final long CLOSING_MARGIN_MILLIS = 10_000;
 
-    /** What some wins have reserved, and their bids, until those are more than claims can name. */
-    record Due(Map<AccountId, Long> nanoUsdByAccount, List<Bid> bids) {
-        static final Due NONE = new Due(Map.of(), List.of());
+    /** Once claims can't name all bids, they name those of the smallest accounts. */
+    private static final int FEW_BIDS = 2;
+
+    private static final int MOST_BIDS = 20_000;
+
+    /** What some wins have reserved, and those of their bids that claims may name. */
+    record Due(Map<AccountId, Long> nanoUsdByAccount, Map<AccountId, List<Bid>> bidsByAccount) {
+        static final Due NONE = new Due(Map.of(), Map.of());
     }
 
     /** The repeats of a notice count once. */
@@ -41,18 +42,29 @@ final class DueWins {
     private final NoticeCursor win = new NoticeCursor();
     private final long openFromMillis;
     private final long dueMillis;
+    private int bids;
 
-    DueWins(long stampMillis, LedgerTerms terms) {
+    private DueWins(LedgerTerms terms, long dueMillis) {
         openFromMillis = terms.openFromMillis();
-        dueMillis =
-                terms.format() >= Format.LONG_CLAIMS ? Long.MAX_VALUE : dueWhileShortClaimsStand(stampMillis, terms);
+        this.dueMillis = dueMillis;
     }
 
-    private static long dueWhileShortClaimsStand(long stampMillis, LedgerTerms terms) {
+    static DueWins all(LedgerTerms terms) {
+        return new DueWins(terms, Long.MAX_VALUE);
+    }
+
+    /** Those whose period can close within {@link Terms#CLAIM_MILLIS}. */
+    static DueWins nearlyDue(long stampMillis, LedgerTerms terms) {
+        if (stampMillis + Terms.CLAIM_MILLIS < terms.winWindowMillis() && terms.closingBeforeMillis() == 0) {
+            // The ledger is younger than its window, so its oldest open period is not about to close.
+            return new DueWins(terms, -1);
+        }
         // After the window has changed, any of these may be the latest.
         long closesSoonMillis =
                 Math.max(stampMillis - terms.winWindowMillis(), terms.openFromMillis() + CLOSING_MARGIN_MILLIS);
-        return Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS);
+        return new DueWins(
+                terms,
+                Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS));
     }
 
     /**
@@ -70,8 +82,8 @@ final class DueWins {
                 Due due = of(win.taker());
                 var account = new AccountId(Terms.brokerLease(win.lease()), win.campaign(), win.generation());
                 due.nanoUsdByAccount.merge(account, win.reservedNanoUsd(), Claim::sum);
-                if (due.bids.size() <= Claims.MOST_LISTED) {
-                    due.bids.add(win.notice().bid().forLoss());
+                if (bids < MOST_BIDS) {
+                    keepBid(due.bidsByAccount.computeIfAbsent(account, _ -> new ArrayList<>()));
                 }
             }
         }
@@ -88,7 +100,14 @@ final class DueWins {
         return byTaker;
     }
 
+    private void keepBid(List<Bid> ofAccount) {
+        if (bids < Claims.MOST_LISTED || ofAccount.size() < FEW_BIDS) {
+            ofAccount.add(win.notice().bid().forLoss());
+            bids++;
+        }
+    }
+
     private Due of(long taker) {
-        return byTaker.computeIfAbsent(taker, _ -> new Due(new HashMap<>(), new ArrayList<>()));
+        return byTaker.computeIfAbsent(taker, _ -> new Due(new HashMap<>(), new HashMap<>()));
     }
 }

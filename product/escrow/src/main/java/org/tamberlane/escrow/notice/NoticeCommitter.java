@@ -11,6 +11,7 @@ import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.PackedNotices;
 
@@ -239,14 +240,23 @@ public final class NoticeCommitter {
 
     /** Claims share the log with the wins, so they are kept short while the ledger is behind with those. */
     private void claim(long stampMillis, boolean overdue, LedgerTerms terms) {
-        var due = new DueWins(stampMillis, terms);
+        DueWins due = DueWins.nearlyDue(stampMillis, terms);
         if (overdue) {
-            pending.countInto(due);
-            wins.countInto(due);
+            countInto(due);
+        }
+        if (!due.byTaker().isEmpty() && terms.format() >= Format.LONG_CLAIMS) {
+            // Should this process be lost, its claims outlast every win's window.
+            due = DueWins.all(terms);
+            countInto(due);
         }
         int perSecond = Math.min(wins.sender.perSecondIfSlow(tickNanos), forwarder.perSecondIfSlow(tickNanos));
         int mostListed = Math.clamp(perSecond / WINS_A_SECOND_PER_LISTED, LEAST_LISTED, Claims.MOST_LISTED);
-        claims.send(stampMillis, due.byTaker(), mostListed, pending.knowsInherited(), tickNanos);
+        claims.send(stampMillis, due.byTaker(), mostListed, terms.format(), pending.knowsInherited(), tickNanos);
+    }
+
+    private void countInto(DueWins due) {
+        pending.countInto(due);
+        wins.countInto(due);
     }
 
     /** A spool in the first format names no taker, so its wins are claimed under the number after this process's. */

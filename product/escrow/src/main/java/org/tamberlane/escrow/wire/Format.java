@@ -130,6 +130,15 @@ public final class Format {
     /** The books note when a source's bids were made, so that a win in one shard discounts the earlier bids of all. */
     public static final int DATED_COUNTS = 6;
 
+    /** Claims bound the accounts that they don't list by lease, generation and size. */
+    public static final int GROUPED_CLAIMS = 6;
+
+    /** Forfeited money has a stamp of its own, so that it waits for no later window. */
+    public static final int DATED_FORFEITS = 6;
+
+    /** A day lets go of its share when its own bids' windows have passed, though older periods are still open. */
+    public static final int OWN_SHARES = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 

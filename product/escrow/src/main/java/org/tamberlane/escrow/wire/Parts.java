@@ -6,6 +6,7 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Grant;
@@ -34,6 +35,9 @@ public final class Parts {
         if (out.has(Format.SHOWING_DELAYS)) {
             out.number(report.delaySeconds());
         }
+        if (out.has(Format.DATED_FORFEITS)) {
+            out.number(report.forfeitAgeMillis());
+        }
     }
 
     public static Report readReport(WireReader in) {
@@ -46,7 +50,8 @@ public final class Parts {
                 in.flag(),
                 in.amount(),
                 in.more() ? in.number() : 0,
-                in.more() ? in.index() : 0);
+                in.more() ? in.index() : 0,
+                in.more() ? in.amount() : 0);
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {
@@ -199,7 +204,10 @@ public final class Parts {
     public static WireWriter writeClaims(WireWriter out, Claims claims) {
         out.number(claims.taker()).number(claims.stampMillis()).records(claims.largest(), Parts::writeClaim);
         out.bytes(claims.otherCampaigns().toByteArray()).number(claims.otherNanoUsd());
-        return out.has(Format.NAMED_CLAIMS) ? out.records(claims.bids(), Parts::writeBid) : out;
+        if (out.has(Format.NAMED_CLAIMS)) {
+            out.records(claims.bids(), Parts::writeBid);
+        }
+        return out.has(Format.GROUPED_CLAIMS) ? out.list(claims.groups(), ClaimGroupRun::write) : out;
     }
 
     public static Claims readClaims(WireReader in, int shard) {
@@ -210,7 +218,8 @@ public final class Parts {
                 in.records(Parts::readClaim),
                 BitSet.valueOf(in.bytes()),
                 in.amount(),
-                in.more() ? in.records(Parts::readBid) : List.of());
+                in.more() ? in.records(Parts::readBid) : List.of(),
+                in.more() ? in.list(ClaimGroup.MOST_ACCOUNTS, new ClaimGroupRun()::read) : List.of());
     }
 
     private static void writeClaim(WireWriter out, Claim claim) {

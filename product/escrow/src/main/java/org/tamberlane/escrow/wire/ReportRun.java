@@ -13,10 +13,12 @@ final class ReportRun {
     private static final int OVERDRAWN = 8;
 
     private final int flagBits;
+    private final boolean datesForfeits;
     private long stampMillis;
 
     ReportRun(int format) {
         flagBits = format >= Format.SHOWING_DELAYS ? 4 : 2;
+        datesForfeits = format >= Format.DATED_FORFEITS;
     }
 
     void write(WireWriter out, Report report) {
@@ -37,6 +39,9 @@ final class ReportRun {
         if ((flags & DELAY) != 0) {
             out.number(report.delaySeconds());
         }
+        if ((flags & FORFEITS) != 0 && datesForfeits) {
+            out.number(report.forfeitAgeMillis());
+        }
     }
 
     Report read(WireReader in) {
@@ -56,6 +61,7 @@ final class ReportRun {
                 (flags & URGENT) != 0,
                 stampMillis,
                 (flags & FORFEITS) != 0 ? in.money() : 0,
-                (flags & DELAY) != 0 ? in.index() : 0);
+                (flags & DELAY) != 0 ? in.index() : 0,
+                (flags & FORFEITS) != 0 && datesForfeits ? in.amount() : 0);
     }
 }

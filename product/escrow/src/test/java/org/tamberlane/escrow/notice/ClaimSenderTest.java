@@ -14,6 +14,7 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
@@ -36,7 +37,6 @@ class ClaimSenderTest {
     private boolean diskWorks = true;
     private long nowNanos;
     private long closingBeforeMillis;
-    private int format = Format.NEWEST;
 
     @Test
     void overdueWinsAreClaimedUntilTheyCommitAndRepeatsCountOnce() {
@@ -55,16 +55,15 @@ class ClaimSenderTest {
     }
 
     @Test
-    void anOverdueWinIsClaimedAtOnceUnlessItsMoneyHasLapsed() {
-        take(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)));
+    void claimsThatOutlastAWindowCountTheYoungWinsToo() {
+        take(List.of(win(1, 5, 1_000_000), win(2, 6, NEARLY_DUE)));
         tickAt(1_000);
 
-        assertThat(sent.getLast().largest()).extracting(Claim::nanoUsd).containsExactly(105L);
+        assertThat(sent.getLast().largest()).extracting(Claim::nanoUsd).containsExactly(106L, 105L);
     }
 
     @Test
-    void atFormat5AWinIsClaimedOnlyOnceItIsNearlyDue() {
-        format = 5;
+    void aWinIsClaimedOnlyOnceItIsNearlyDueAndNeverIfItsMoneyHasLapsed() {
         take(List.of(win(1, 5, 1_000_000), win(2, 6, 600_000)));
         tickAt(200_000);
         assertThat(sent).isEmpty();
@@ -78,8 +77,7 @@ class ClaimSenderTest {
     }
 
     @Test
-    void atFormat5AWinIsClaimedWhenManyPeriodsAreAboutToCloseAtOnce() {
-        format = 5;
+    void aWinIsClaimedWhenManyPeriodsAreAboutToCloseAtOnce() {
         take(List.of(win(1, 5, 900_000)));
         tickAt(1_000);
         assertThat(sent).isEmpty();
@@ -109,12 +107,18 @@ class ClaimSenderTest {
 
         Claims claims = sent.getLast();
         int others = campaigns - Claims.MOST_LISTED;
-        assertThat(Wire.encode(claims)).hasSizeLessThan(20_000);
+        assertThat(Wire.encode(claims)).hasSizeLessThan(70_000);
         assertThat(claims.largest())
                 .allMatch(claim ->
                         claim.nanoUsd() == each * (100L + claim.account().campaign()));
-        assertThat(claims.otherCampaigns().cardinality()).isEqualTo(others);
-        assertThat(claims.otherNanoUsd()).isEqualTo(each * (100L + others - 1));
+        assertThat(claims.groups().stream()
+                        .mapToInt(group -> group.campaigns().size())
+                        .sum())
+                .isEqualTo(others);
+        for (ClaimGroup group : claims.groups()) {
+            assertThat(group.campaigns().intStream().mapToLong(campaign -> each * (100L + campaign)))
+                    .allMatch(nanoUsd -> nanoUsd <= group.nanoUsd() && group.nanoUsd() < 2 * nanoUsd);
+        }
 
         for (long millis = 23_000; millis < 28_000; millis += 100) {
             tickAt(millis);
@@ -165,7 +169,8 @@ class ClaimSenderTest {
     private void tickAt(long millis) {
         long stampMillis = 1_000_000 + millis;
         nowNanos = millis * Terms.NANOS_PER_MILLI;
-        var terms = new LedgerTerms(format, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of());
+        var terms =
+                new LedgerTerms(Format.NEWEST, 1, 300_000, stampMillis - 320_000, 0, closingBeforeMillis, 0, List.of());
         committer.tick("broker", stampMillis, terms, nowNanos);
         committer.sendClaims("broker", stampMillis, nowNanos);
         if (diskWorks) {

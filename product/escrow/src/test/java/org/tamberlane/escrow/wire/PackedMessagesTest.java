@@ -130,7 +130,7 @@ class PackedMessagesTest {
         for (Report report : drawMany(Report.class, random)) {
             // Totals wrap around.
             reports.add(report);
-            reports.add(new Report(1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0));
+            reports.add(new Report(1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0, 5));
         }
         return List.of(
                 new Message.Notices(1, 2, drawMany(Notice.class, random)),

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.FeedPosition;
@@ -73,7 +75,10 @@ class WireTest {
                         List.of(new Claim(new AccountId(4, 5, 6), 7)),
                         BitSet.valueOf(new long[] {8}),
                         9,
-                        List.of(new Bid(1, 5, 6, 0, 4, 0, 2, 3, 7, 0, 0, "", "", "", ""))),
+                        List.of(new Bid(1, 5, 6, 0, 4, 0, 2, 3, 7, 0, 0, "", "", "", "")),
+                        List.of(
+                                new ClaimGroup(1, 2, 3, IntList.of(0, 1, 9)),
+                                new ClaimGroup(4, 0, Long.MAX_VALUE, IntList.of(5, 70_000)))),
                 new Message.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
                 new Message.PermitQuery(1, -2, new FeedPosition(3, 4)),
                 new Message.PermitVote(

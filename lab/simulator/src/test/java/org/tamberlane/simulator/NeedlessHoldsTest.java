@@ -1,0 +1,138 @@
+package org.tamberlane.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.simulator.world.BidderNode;
+import org.tamberlane.simulator.world.Geography;
+import org.tamberlane.simulator.world.Layout;
+import org.tamberlane.simulator.world.LedgerNode;
+import org.tamberlane.simulator.world.World;
+
+/** Money waits for no win that could not claim it, and for no window but its own. That is 10 s. */
+class NeedlessHoldsTest {
+    private static final long DOLLAR = 1_000_000_000;
+
+    private World world;
+
+    @Test
+    void aBacklogOfMoreAccountsThanClaimsListKeepsOnlyItsOwnMoney() {
+        start(new Geography(List.of(List.of(0, 70), List.of(70, 0)), 1, List.of(0, 1)), 1);
+        BidderNode near = world.bidders().getFirst();
+        BidderNode far = world.bidders().getLast();
+        List<String> dear = names("dear", Claims.MOST_LISTED);
+        List<String> cheap = names("cheap", Claims.MOST_LISTED);
+        dear.forEach(id -> put(id, 50, Campaign.Status.ACTIVE));
+        cheap.forEach(id -> put(id, 2, Campaign.Status.ACTIVE));
+        put("repeat", 1, Campaign.Status.ACTIVE);
+        world.scheduler().runFor(10_000);
+
+        // Each campaign has a win that waits, and a lost bid in each region.
+        List<Bid> waiting = new ArrayList<>();
+        for (List<String> ids : List.of(dear, cheap, List.of("repeat"))) {
+            for (String id : ids) {
+                waiting.add(Objects.requireNonNull(far.bid(id)));
+                assertThat(List.of(far, near)).allMatch(bidder -> bidder.bid(id) != null);
+            }
+        }
+        win(near, waiting.getLast());
+        world.scheduler().runFor(1_000);
+        world.network().addFilter((_, _, message) -> message instanceof Message.Notices);
+        waiting.forEach(bid -> win(far, bid));
+        dear.forEach(id -> put(id, 50, Campaign.Status.PAUSED));
+        cheap.forEach(id -> put(id, 2, Campaign.Status.PAUSED));
+        put("repeat", 1, Campaign.Status.PAUSED);
+        world.scheduler().runFor(45_000);
+
+        assertThat(dear.stream().map(this::heldNanoUsd).distinct()).containsExactly(50 * DOLLAR / 1_000);
+        assertThat(cheap.stream().map(this::heldNanoUsd).distinct()).containsExactly(2 * DOLLAR / 1_000);
+        assertThat(heldNanoUsd("repeat")).isZero();
+    }
+
+    /** The others go on, and all their bids win at once. Where the raise falls among their reports depends on the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void aDeadBiddersMoneyDoesNotWaitForAWindowThatIsRaisedAfterwards(long seed) {
+        start(new Geography(List.of(List.of(0)), 1, Collections.nCopies(6, 0)), seed);
+        put("sale", 1, Campaign.Status.ACTIVE);
+        world.scheduler().runFor(5_000);
+        BidderNode dead = world.bidders().getFirst();
+        assertThat(dead.bid("sale")).isNotNull();
+        dead.crash();
+        for (LedgerNode node : world.ledgers()) {
+            node.setFleetFile(new BooksSettings(Duration.ofMinutes(10), Duration.ofHours(1)));
+            if (!node.equals(world.shards().getFirst().leader().orElseThrow())) {
+                node.crash();
+                node.start();
+            }
+        }
+        for (int millis = 0; millis < 15_000; millis += 30) {
+            for (BidderNode other : world.bidders().subList(1, 6)) {
+                Bid bid = other.bid("sale");
+                if (bid != null) {
+                    win(other, bid);
+                }
+            }
+            world.scheduler().runFor(30);
+        }
+        assertThat(world.shards().getFirst().books().state().timeline().terms().winWindowMillis())
+                .isEqualTo(600_000);
+        put("sale", 1, Campaign.Status.PAUSED);
+        world.scheduler().runFor(35_000);
+
+        assertThat(heldNanoUsd("sale")).isZero();
+    }
+
+    private void start(Geography geography, long seed) {
+        long noonMillis = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
+        var settings = new BooksSettings(Duration.ofSeconds(10), Duration.ofHours(1));
+        world = new World(new Layout(geography, 1, 10, 10, noonMillis, settings), seed);
+        world.network().encodeEvery(1);
+        world.awaitLedger();
+    }
+
+    private static List<String> names(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
+    }
+
+    private static void win(BidderNode bidder, Bid bid) {
+        bidder.take(new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), 0), _ -> {});
+    }
+
+    private void put(String id, long cpm, Campaign.Status status) {
+        var offer =
+                new Offer(id, new Money(cpm * DOLLAR), ZoneId.of("UTC"), null, null, Targeting.EVERYTHING, List.of());
+        world.shardOf(id)
+                .submit(World.put(new Campaign(
+                        offer,
+                        "acme",
+                        status,
+                        new Money(100 * DOLLAR),
+                        null,
+                        Campaign.Pacing.ASAP,
+                        Campaign.UNVERSIONED)));
+    }
+
+    private long heldNanoUsd(String id) {
+        return world.reports(id).spend(id, null).orElseThrow().heldNanoUsd();
+    }
+}

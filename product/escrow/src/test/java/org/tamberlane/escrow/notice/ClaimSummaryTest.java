@@ -1,0 +1,90 @@
+package org.tamberlane.escrow.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.escrow.message.ClaimGroup;
+import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.notice.DueWins.Due;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Wire;
+
+/** Claims as short as a ledger that is far behind gets them. Even campaigns have wins under lease 1, and odd ones under 2. */
+class ClaimSummaryTest {
+    private static final int MOST_LISTED = 8;
+
+    private final Due due = new Due(new HashMap<>(), new HashMap<>());
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 300, 40_000})
+    void theyCoverEveryWinAndAskNothingOfALeaseThatHasNone(int campaigns) {
+        Claims claims = summarise(campaigns, Format.NEWEST);
+
+        Map<AccountId, Long> claimed = claimed(claims);
+        assertThat(claims.otherCampaigns().cardinality()).isZero();
+        assertThat(claimed.keySet()).isEqualTo(due.nanoUsdByAccount().keySet());
+        claimed.forEach((account, nanoUsd) -> assertThat(nanoUsd)
+                .isGreaterThanOrEqualTo(due.nanoUsdByAccount().get(account)));
+        assertThat(Wire.encode(claims)).hasSizeLessThan(500 + campaigns / 4);
+    }
+
+    @Test
+    void whileThereIsRoomNoneIsTwiceItsWins() {
+        claimed(summarise(100, Format.NEWEST))
+                .forEach((account, nanoUsd) -> assertThat(nanoUsd).isLessThan(2 * reservedNanoUsd(account.campaign())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void theyNameTheBidsOfListedAccountsThoughOthersAreLeftOut(int format) {
+        Claims claims = summarise(300, format);
+
+        assertThat(claims.bids().stream().map(AccountId::of))
+                .containsExactlyElementsOf(
+                        claims.largest().reversed().stream().map(Claim::account).toList());
+    }
+
+    @Test
+    void atFormat5OneBitmapCoversTheRest() {
+        Claims claims = summarise(300, 5);
+
+        assertThat(claims.groups()).isEmpty();
+        assertThat(claims.otherCampaigns().cardinality()).isEqualTo(300 - MOST_LISTED);
+        assertThat(claims.otherNanoUsd()).isEqualTo(reservedNanoUsd(299 - MOST_LISTED));
+    }
+
+    private Claims summarise(int campaigns, int format) {
+        for (int campaign = 0; campaign < campaigns; campaign++) {
+            long lease = Terms.bidderLease(1 + campaign % 2, 0);
+            var bid =
+                    new Bid(0, campaign, 1, 0, lease, 0, campaign, 1, reservedNanoUsd(campaign), 1, 0, "", "", "", "");
+            due.nanoUsdByAccount().put(AccountId.of(bid), bid.reservedNanoUsd());
+            due.bidsByAccount().put(AccountId.of(bid), List.of(bid));
+        }
+        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED, format)));
+    }
+
+    private static long reservedNanoUsd(int campaign) {
+        return 1_000L * (1 + campaign);
+    }
+
+    private static Map<AccountId, Long> claimed(Claims claims) {
+        Map<AccountId, Long> claimed = new HashMap<>();
+        claims.largest().forEach(claim -> claimed.put(claim.account(), claim.nanoUsd()));
+        for (ClaimGroup group : claims.groups()) {
+            group.campaigns()
+                    .forEach(campaign ->
+                            claimed.merge(new AccountId(group.brokerLease(), campaign, 1), group.nanoUsd(), Long::sum));
+        }
+        return claimed;
+    }
+}
