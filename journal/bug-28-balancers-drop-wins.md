@@ -27,10 +27,11 @@ When the connection ends, tasks send the unanswered notices to the HTTP side. Wi
 
 - The first version sent every leftover notice at once. A few senders with 3,000 short request lines each used up HAProxy's file descriptors. Now senders take turns, with one notice each.
 - One task then held many sockets, and read their answers in turn. That **crashed HAProxy 2.6.12**, which spins on a Lua socket with unread data and aborts (mended upstream in 56e73df37). Only a run with four threads and 1,500 random senders showed it. Now each task has one socket.
+- nginx's Lua client offers no TLS 1.3 by default, so it could not reach a port that allows nothing else.
 - Sending again when the request's direction ended doubled every notice of a sender that closes in the ordinary way. It now waits for both directions.
 
 **Tests.** `HastySendersTest.everyWinArrivesThoughItsSenderLeavesAtOnce`, for both programs, with and without TLS, and `nginxKeepsTheWinsOnAConnectionThatBeganWithABidRequest`. All failed with the old files.
-The script passes unchanged. The same cases passed by hand on HAProxy 3.2.0.
+The script passes unchanged. The tests also pass on HAProxy 3.2.0.
 
 **Cost.** HAProxy needs a second file, and Lua. A relayed connection takes three descriptors and counts twice against `maxconn`. A win whose sender resets often reaches a bidder twice.
 With one thread, `wrk` and a stand-in that gave 900-byte answers, on a busy machine, a notice took 170-300 µs of HAProxy's time, up from 30-60. In nginx it went from 28 to 32 µs.
@@ -40,4 +41,5 @@ With one thread, `wrk` and a stand-in that gave 900-byte answers, on a busy mach
 - **A connection that starts with a bid request** is not relayed. Relaying all took 441 µs a bid request, ten times the old cost, and the relay's extra passes blur a request's date in a crowd. A `notice_url` with a host name of its own never shares such a connection.
   `knownIssueHaproxyDropsWinsOnAConnectionThatBeganWithABidRequest` shows it.
 - **Bytes that HAProxy never reads.** After a failed write it does not read the socket again, and after a reset it reads one buffer of 64 KB. Lua can't reach the socket. Random senders that sent up to seven wins a millisecond or so apart, and left at once, lost 0 to 27 of 3,856. nginx lost none.
+- **A reset that comes together with the last message of a TLS 1.3 handshake.** HAProxy fails the handshake, so no filter runs: 0 of 5 wins in 2.6.12 and 3.2.0. A close at that moment loses nothing, and nginx kept both. We found it when the test lost this race once.
 - Notices that wait to be sent again are only in memory, for about 0.3 s, and go if the process ends then. That is from reading.

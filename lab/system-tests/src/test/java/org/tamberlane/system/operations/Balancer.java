@@ -58,11 +58,14 @@ final class Balancer implements AutoCloseable {
         return Files.isExecutable(HAPROXY) && Files.isExecutable(NGINX) && Files.exists(NGINX_LUA);
     }
 
-    /** @param bidders two of this region, and one of another */
+    /** In front of a {@link StandIn}, which may be slow to answer a check, as it shares its process with other tests. */
     static Balancer start(String program, Path dir, List<Bidder> bidders, Front front) throws Exception {
-        return program.equals("nginx") ? nginx(dir, bidders, front) : haproxy(dir, bidders, front);
+        return program.equals("nginx")
+                ? nginx(dir, bidders, front)
+                : haproxy(dir, bidders, front, text -> text.replace("timeout check 500ms", "timeout check 20s"));
     }
 
+    /** @param bidders two of this region, and one of another */
     static Balancer haproxy(Path dir, List<Bidder> bidders, Front front) throws Exception {
         return haproxy(dir, bidders, front, UnaryOperator.identity());
     }
@@ -88,7 +91,7 @@ final class Balancer implements AutoCloseable {
         List<String> folders = Stream.of("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
                 .map(kind -> kind + "_temp_path " + dir.resolve("nginx-temp") + ";")
                 .toList();
-        String tls = "ssl_protocols TLSv1.2 TLSv1.3; ssl_certificate %1$s; ssl_certificate_key %1$s; listen 8080 ssl"
+        String tls = "ssl_protocols TLSv1.3; ssl_certificate %1$s; ssl_certificate_key %1$s; listen 8080 ssl"
                 .formatted(dir.resolve("region.pem"));
         String text = addressed("nginx.conf", bidders)
                 .replace("listen 8080", front == Front.PLAIN ? "listen 8080" : tls)

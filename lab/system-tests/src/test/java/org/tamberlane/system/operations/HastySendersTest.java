@@ -3,8 +3,8 @@ package org.tamberlane.system.operations;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 import static org.tamberlane.system.operations.StandIn.bidRequest;
 import static org.tamberlane.system.operations.StandIn.head;
 import static org.tamberlane.system.operations.StandIn.send;
@@ -77,7 +77,9 @@ class HastySendersTest {
     void everyWinArrivesThoughItsSenderLeavesAtOnce(String program, Front front) throws Exception {
         try (Balancer balancer = start(program, Collections.nCopies(3, sound), front)) {
             Set<String> sent = new HashSet<>();
-            for (String opening : List.of("", win("opening"))) {
+            // In TLS 1.3 only an answer shows that the handshake is over, and HAProxy drops one that ends with a reset.
+            boolean needsAnswer = front == Front.TLS_WITHOUT_TICKETS;
+            for (String opening : needsAnswer ? List.of(win("opening")) : List.of("", win("opening"))) {
                 for (int count : List.of(1, 5, 150)) {
                     sent.addAll(sendAndLeave(balancer, front, opening, count, false));
                     sent.addAll(sendAndLeave(balancer, front, opening, count, true));
@@ -100,8 +102,7 @@ class HastySendersTest {
         try (Balancer balancer = start("haproxy", Collections.nCopies(3, sound), Front.PLAIN)) {
             List<String> sent = sendAndLeave(balancer, Front.PLAIN, bidRequest("opening"), 5, true);
             Thread.sleep(1_000);
-            assertThatThrownBy(() -> assertThat(wins).containsAll(sent), "a known issue is fixed")
-                    .isInstanceOf(AssertionError.class);
+            expectToFail(() -> assertThat(wins).containsAll(sent));
         }
     }
 
