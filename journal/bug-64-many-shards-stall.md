@@ -14,5 +14,9 @@ And a candidate's calls for votes end within 50 ms of its candidacy, so an appen
 
 **Cost.** A change of thread for the first appends of a term.
 
-**Still open: 64 shards on few cores.** A cluster of 64 shards, with all 13 processes on four cores of a busy machine, did not start in 180 s. At first its nodes stayed in the gate, because each asked a peer about one shard at a time, and began again after any time-out.
-They now ask about all waiting shards at once, which has no test of its own. They then passed the gate, but many shards kept losing their leaders. The likely cause is the lack of processor time, since Ratis starts a thread for each peer in each round of an election. That is not proved, and more cores were not tried.
+**64 shards on few cores.** A cluster of 64 shards, with all 13 processes on four cores of a busy machine, did not start in 180 s. At first its nodes stayed in the gate, because each asked a peer about one shard at a time, and began again after any time-out.
+They now ask about all waiting shards at once, which has no test of its own. They then passed the gate, but many shards kept losing their leaders. Half of a node's processor time went to threads that lived for an instant: Ratis starts six for each round of each shard's election, even while the gate refuses every vote.
+
+[Stretching the time-outs on a starved node](bug-81-starved-ledger-changes-leader.md) was not enough alone, with 26 leaders after 80 s, because the Raft thread often ran on time. So they also grow by 75 ms for each shard past the eighth that has no leader, and calls between replicas get as much longer.
+Before, no shard had a leader after 90 s. Now the cluster was ready in about 100 s, in one run on a machine that was busy besides. Idle, it then uses nearly all of the four cores. `StrainTest` has the rule.
+The cost is up to 4 s more in Raft's own time-outs while many shards have no leader.

@@ -73,7 +73,7 @@ public final class Replica<R> implements Closeable {
         this.onFailure = onFailure;
         RaftProperties properties = RatisSettings.of(settings);
         lineage = openLineage(shards.size());
-        transport = new GuardedTransport(settings, new OriginHeaders(lineage, this::fail));
+        transport = new GuardedTransport(settings, shards.size(), new OriginHeaders(lineage, this::fail));
         // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
         RaftServerConfigKeys.setStorageDir(properties, List.of());
         server = RaftServer.newBuilder()
@@ -91,7 +91,7 @@ public final class Replica<R> implements Closeable {
             ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
             RaftServer.Division division = server.getDivision(folder.groupId());
             ShardGuard guard =
-                    new ShardGuard(division, folder, settings.members().size(), machine::isWhole);
+                    new ShardGuard(division, folder, settings.members().size(), machine::isWhole, transport.strain());
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
             guards.add(guard);
         }

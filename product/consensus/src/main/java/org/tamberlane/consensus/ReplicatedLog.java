@@ -157,6 +157,11 @@ public final class ReplicatedLog<R> {
         return guard.leaderSilence();
     }
 
+    /** As much of that as this node's own lack of processor time can't explain. It may be negative. */
+    public Duration overdueSilence() {
+        return guard.overdueSilence();
+    }
+
     /** Takes nothing from a term's leader for a while. */
     public void shun(long term, Duration time) {
         guard.shun(term, time);

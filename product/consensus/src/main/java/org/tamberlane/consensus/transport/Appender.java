@@ -64,7 +64,7 @@ final class Appender extends LogAppenderBase {
     private final FollowerInfo follower;
     private final AppendEntriesRequestProto blank;
     private final Mandate mandate;
-    private final Heartbeats heartbeats = new Heartbeats(System.nanoTime());
+    private final Heartbeats heartbeats;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private volatile boolean started;
     private volatile boolean stopped;
@@ -84,8 +84,10 @@ final class Appender extends LogAppenderBase {
             FollowerInfo follower,
             Mandate mandate,
             Peer peer,
-            ScheduledExecutorService thread) {
+            ScheduledExecutorService thread,
+            Strain strain) {
         super(server, leader, follower);
+        this.heartbeats = new Heartbeats(strain, System.nanoTime());
         this.follower = follower;
         this.mandate = mandate;
         this.peer = peer;

@@ -51,16 +51,27 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     private final Parameters parameters = new Parameters();
     private final Map<RaftPeerId, Peer> peersById = new ConcurrentHashMap<>();
     private final EventLoopGroup loop = NettyUtils.newEventLoopGroup("raft", 1, true);
+    private final Strain strain = new Strain(System.nanoTime());
     private final GrpcTlsConfig tls;
     private final SslContext clientTls;
     private final OriginHeaders origins;
 
-    public GuardedTransport(ReplicaSettings settings, OriginHeaders origins) {
+    public GuardedTransport(ReplicaSettings settings, int shards, OriginHeaders origins) {
         this.origins = origins;
         this.settings = settings;
         this.tls = new GrpcTlsConfig(settings.tls().keys(), settings.tls().peers(), true);
         this.clientTls = GrpcUtil.buildSslContextForClient(tls);
         settings.members().forEach((name, address) -> addPeer(RaftPeerId.valueOf(name), address));
+        long intervalNanos = Strain.INTERVAL.toNanos();
+        var _ = loop.scheduleWithFixedDelay(
+                () -> strain.tick(shards - shardsWithALeader(), System.nanoTime()),
+                intervalNanos,
+                intervalNanos,
+                TimeUnit.NANOSECONDS);
+    }
+
+    public Strain strain() {
+        return strain;
     }
 
     /** Lets in messages for a shard, once Ratis has read its disk. */
@@ -92,7 +103,7 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
         Mandate mandate = Objects.requireNonNull(
                         guardsByGroup.get(server.getMemberId().getGroupId()))
                 .mandate();
-        return new Appender(server, leader, follower, mandate, peer(follower.getId()), loop.next());
+        return new Appender(server, leader, follower, mandate, peer(follower.getId()), loop.next(), strain);
     }
 
     @Override
@@ -145,8 +156,14 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
         };
     }
 
+    private int shardsWithALeader() {
+        return (int) guardsByGroup.values().stream()
+                .filter(guard -> !guard.lacksLeader())
+                .count();
+    }
+
     private void addPeer(RaftPeerId id, String address) {
-        peersById.computeIfAbsent(id, _ -> new Peer(address, clientTls, loop, origins.towards(id.toString())));
+        peersById.computeIfAbsent(id, _ -> new Peer(address, clientTls, loop, origins.towards(id.toString()), strain));
     }
 
     private Peer addressee(RaftRpcRequestProto request) {

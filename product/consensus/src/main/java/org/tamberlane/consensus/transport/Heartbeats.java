@@ -18,12 +18,14 @@ final class Heartbeats {
     /** Reads that come closer together share a heartbeat. */
     private static final long SHORTEST_GAP_NANOS = Duration.ofMillis(10).toNanos();
 
+    private final Strain strain;
     private boolean awaitsAnswer;
     private long awaitedNanos;
     private long spokeNanos;
     private long beatNanos;
 
-    Heartbeats(long nowNanos) {
+    Heartbeats(Strain strain, long nowNanos) {
+        this.strain = strain;
         spokeNanos = nowNanos - UNHEARD_GAP_NANOS;
         beatNanos = spokeNanos;
     }
@@ -43,7 +45,8 @@ final class Heartbeats {
 
     /** Such a follower gets one heartbeat a second. More from a leader that has gone deaf would keep it in office. */
     boolean isUnheard(long nowNanos) {
-        return awaitsAnswer && nowNanos - awaitedNanos >= UNHEARD_NANOS;
+        return awaitsAnswer
+                && nowNanos - awaitedNanos >= UNHEARD_NANOS + strain.slack().toNanos();
     }
 
     /**
@@ -54,7 +57,7 @@ final class Heartbeats {
      */
     long waitNanos(boolean isWanted, long unansweredNanos, long nowNanos) {
         if (isUnheard(nowNanos)) {
-            return spokeNanos + UNHEARD_GAP_NANOS - nowNanos;
+            return spokeNanos + UNHEARD_GAP_NANOS + strain.slack().toNanos() - nowNanos;
         }
         if (isWanted) {
             return beatNanos + SHORTEST_GAP_NANOS - nowNanos;

@@ -24,6 +24,7 @@ import org.apache.ratis.util.NettyUtils;
 final class Peer {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
 
+    private final Strain strain;
     private final NettyChannelBuilder dialling;
     private volatile ManagedChannel main;
 
@@ -32,7 +33,8 @@ final class Peer {
 
     private boolean closed;
 
-    Peer(String address, SslContext tls, EventLoopGroup loop, ClientInterceptor origins) {
+    Peer(String address, SslContext tls, EventLoopGroup loop, ClientInterceptor origins, Strain strain) {
+        this.strain = strain;
         dialling = NettyChannelBuilder.forTarget(address)
                 .proxyDetector(_ -> null)
                 .sslContext(tls)
@@ -58,7 +60,7 @@ final class Peer {
     /** For one call, which blocks. */
     RaftServerProtocolServiceBlockingStub call() {
         return RaftServerProtocolServiceGrpc.newBlockingStub(main)
-                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+                .withDeadlineAfter(callLimitMillis(), TimeUnit.MILLISECONDS);
     }
 
     Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request) {
@@ -92,8 +94,12 @@ final class Peer {
         redial();
     }
 
+    private long callLimitMillis() {
+        return CALL_LIMIT.plus(strain.electionSlack()).toMillis();
+    }
+
     private RaftServerProtocolServiceFutureStub send() {
         return RaftServerProtocolServiceGrpc.newFutureStub(main)
-                .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+                .withDeadlineAfter(callLimitMillis(), TimeUnit.MILLISECONDS);
     }
 }

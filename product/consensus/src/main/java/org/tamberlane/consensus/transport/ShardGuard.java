@@ -42,6 +42,7 @@ public final class ShardGuard {
     private final RaftServer.Division division;
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
+    private final Strain strain;
     private final Gate gate;
     private final Candidacy candidacy = new Candidacy();
     private final Poll poll;
@@ -62,10 +63,13 @@ public final class ShardGuard {
 
     private record Shunned(long term, long untilNanos) {}
 
-    public ShardGuard(RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole)
+    public ShardGuard(
+            RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole, Strain strain)
             throws IOException {
         this.division = division;
         this.folder = folder;
+        this.strain = strain;
+        StretchedTimeouts.install(division, strain);
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
         this.gate = new Gate(folder);
@@ -112,6 +116,11 @@ public final class ShardGuard {
     /** How long ago a leader last sent anything. */
     public Duration leaderSilence() {
         return Duration.ofNanos(System.nanoTime() - appendedNanos);
+    }
+
+    /** The {@link #leaderSilence} that this node's own {@link Strain} can't explain. It may be negative. */
+    public Duration overdueSilence() {
+        return leaderSilence().minus(strain.slack());
     }
 
     boolean lacksLeader() {
@@ -177,7 +186,7 @@ public final class ShardGuard {
             return Messages.refusal(request, gate.fenceTerm());
         }
         if (request.getPreVote() && canvass.isOursToAnswer(request)) {
-            return canvass.answerPreVote(request, lastPosition(), leaderSilence());
+            return canvass.answerPreVote(request, lastPosition(), overdueSilence());
         }
         RequestVoteReplyProto reply = server.requestVote(request);
         folder.syncLogNames();
@@ -272,7 +281,9 @@ public final class ShardGuard {
             return refusal;
         }
         if (request.getPreVote()) {
-            return canvass.ask(request, peer).orElse(refusal);
+            boolean mayBeSlow = heardLeader
+                    && overdueSilence().toMillis() < division.properties().minRpcTimeoutMs();
+            return mayBeSlow ? refusal : canvass.ask(request, peer).orElse(refusal);
         }
         candidacy.ask(electionTerm, System.nanoTime());
         // A leader counts itself by the flush index, which is too high while a truncation waits.

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class HeartbeatsTest {
     private static final long MILLI = 1_000_000;
 
-    private final Heartbeats heartbeats = new Heartbeats(0);
+    private final Strain strain = new Strain(0);
+    private final Heartbeats heartbeats = new Heartbeats(strain, 0);
 
     @Test
     void entriesStandInForHeartbeatsUntilTheyAreHeldUp() {
@@ -26,6 +27,16 @@ class HeartbeatsTest {
 
         heartbeats.onSent(true, 0);
         assertThat(heartbeats.waitNanos(true, 0, 4 * MILLI)).isEqualTo(6 * MILLI);
+    }
+
+    @Test
+    void aStarvedLeaderGoesOnSendingToAFollowerThatAnswersLate() {
+        strain.tick(0, 300 * MILLI);
+        strain.tick(0, 600 * MILLI);
+        heartbeats.onSent(true, 600 * MILLI);
+
+        assertThat(heartbeats.isUnheard(1_600 * MILLI)).isFalse();
+        assertThat(heartbeats.isUnheard(1_800 * MILLI)).isTrue();
     }
 
     @Test

@@ -81,7 +81,7 @@ public final class LeaderWatch {
                 String leader = status.leader();
                 Duration patience = SILENCE;
                 if (leader != null && !leader.equals(node.self().name())) {
-                    patience = patienceWith(leader).minus(log.leaderSilence());
+                    patience = patienceLeftWith(leader);
                     if (!patience.isPositive()) {
                         suspicion(leader, status);
                     }
@@ -93,11 +93,12 @@ public final class LeaderWatch {
         }
     }
 
-    private Duration patienceWith(String leader) {
+    private Duration patienceLeftWith(String leader) {
         if (!peers.connected().contains(leader)) {
-            return SILENCE_WITHOUT_LINK;
+            return SILENCE_WITHOUT_LINK.minus(log.leaderSilence());
         }
-        return SILENCE.plusNanos(Math.max(0, newLeaderNanos + SETTLING_IN.toNanos() - System.nanoTime()));
+        return SILENCE.plusNanos(Math.max(0, newLeaderNanos + SETTLING_IN.toNanos() - System.nanoTime()))
+                .minus(log.overdueSilence());
     }
 
     /** Returns when the leader is heard again, or its term is over. */

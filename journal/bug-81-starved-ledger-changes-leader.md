@@ -1,0 +1,26 @@
+# A starved ledger kept changing its leader
+
+**Found by** the promise check and the simulator, and again by an independent tester, which was a model.
+
+**How it showed.** With five ledger nodes on one processor, the leader changed about every 10 s, and bidders lost their permits.
+
+**Cause.** The record blamed votes that queue behind notices. That is so in the simulator, but Raft has its own port and thread. On real processes the logs showed fixed time limits:
+
+- Followers depose a leader that is silent for 250 ms, but spare it for its first 10 s. That is the period.
+- A leader that had no answer for 0.45 s took itself for deaf, and sent once a second, which made its followers time out.
+- Ratis steps down after 0.9 s without a majority, and gives a round of an election no longer.
+
+**Fix.** `Strain` measures how late the node's own Raft thread runs, and all of these limits grow by four times that. A follower can't tell a slow leader from a lost one, but it can tell that it is slow itself, and then a new leader is no cure.
+A leader that alone is starved is still replaced. The longest delay is left out, and so is any over 1.5 s, so that a freeze changes nothing.
+
+Ratis fixes its time-outs at the start, so `StretchedTimeouts` replaces a private field. A version without it fails at every start. Only the longest may move: Ratis reads the two bounds apart, and a negative range would kill its timer thread.
+
+**Measured** with the load of `ledger_starved_leader_changes`, one run each. Before, the term rose by four in 65 s, and about 2,000 requests found no permit. After, it rose by one, 32 s into the term, which fits the planned move to the home region, and none did.
+`StrainTest` and `HeartbeatsTest` have the rules.
+
+**Reads.** A read once failed after 10 s on a very busy machine. It now waits for up to 30 s while its replica goes on applying entries (`ReadPatienceTest`). That failure was not reproduced.
+
+**Cost.** Starved followers take up to 1.25 s longer to replace a frozen leader, and up to 4 s longer where Raft's own time-out must do it. The Raft thread wakes 20 times a second more.
+
+**Still open.** Votes still share a link with notices. The simulator's nodes read a notice in over 40 µs, where real ones take about 0.1 µs, and there seed 940170340645 loses a permit.
+Of `STARVED` seeds 0 to 59, none loses a permit, but eight commit only 83 to 90% of what the ledger could. On b6e10370 two lost a permit, and one fell short.

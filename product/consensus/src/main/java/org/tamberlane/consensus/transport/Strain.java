@@ -1,0 +1,71 @@
+package org.tamberlane.consensus.transport;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+
+/**
+ * How much longer a replica waits for its peers because its own Raft thread keeps running late. Where every node is short
+ * of processor time, a new leader would be as slow as the last, and electing it takes more. A leader that alone is slow
+ * gets no slack from its followers.
+ */
+public final class Strain {
+    static final Duration INTERVAL = Duration.ofMillis(50);
+
+    private static final long USUAL_NANOS = Duration.ofMillis(75).toNanos();
+    private static final long FREEZE_NANOS = Duration.ofMillis(1_500).toNanos();
+    private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A message and its answer can be held up at both ends, more than once. */
+    private static final int FACTOR = 4;
+
+    /** Ratis starts six threads for each round of each shard, so many shards without a leader can use up the processors. */
+    private static final int FEW_SHARDS = 8;
+
+    private static final Duration EACH_FURTHER_SHARD = Duration.ofMillis(75);
+    private static final Duration MOST_FOR_ELECTIONS = Duration.ofSeconds(4);
+
+    /** A lost leader must still be replaced before the brokers' permits run out. */
+    private static final Duration MOST_FOR_A_LEADER = Duration.ofMillis(1_250);
+
+    private record Delay(long nanos, long endedNanos) {}
+
+    private final Deque<Delay> delays = new ArrayDeque<>();
+    private long tickedNanos;
+    private volatile long slackNanos;
+    private volatile long crowdNanos;
+
+    Strain(long nowNanos) {
+        tickedNanos = nowNanos;
+    }
+
+    /** Only on the Raft thread, once in each {@link #INTERVAL}. */
+    void tick(int leaderlessShards, long nowNanos) {
+        long excessNanos = nowNanos - tickedNanos - INTERVAL.toNanos() - USUAL_NANOS;
+        tickedNanos = nowNanos;
+        delays.removeIf(delay -> nowNanos - delay.endedNanos > MEMORY_NANOS);
+        if (excessNanos > 0 && excessNanos < FREEZE_NANOS) {
+            delays.add(new Delay(excessNanos, nowNanos));
+        }
+        // The longest is left out, as one pause says nothing of the next second.
+        slackNanos = FACTOR
+                * delays.stream()
+                        .map(Delay::nanos)
+                        .sorted(Comparator.reverseOrder())
+                        .skip(1)
+                        .findFirst()
+                        .orElse(0L);
+        crowdNanos = Math.max(0, leaderlessShards - FEW_SHARDS) * EACH_FURTHER_SHARD.toNanos();
+    }
+
+    /** For the silence of a leader, or of a follower. */
+    Duration slack() {
+        return Duration.ofNanos(Math.min(slackNanos, MOST_FOR_A_LEADER.toNanos()));
+    }
+
+    /** For a round of an election, the wait before the next, and any other call. */
+    Duration electionSlack() {
+        return Duration.ofNanos(Math.min(Math.max(slackNanos, crowdNanos), MOST_FOR_ELECTIONS.toNanos()));
+    }
+}
