@@ -45,6 +45,14 @@ A write whose connection is closed is made if it alters no part that was set in 
 
 `GivenUpEditsTest` had six cases fail first, and `edits_half_closed_refused` passes. It costs 24 bytes a campaign, and 56 more once it is edited.
 
+## During an election
+
+A second tester, also a model, gave up a resume while the shard had no leader, and paused the paused campaign at another node. The resume was then sent to the new leader, up to 6.7 s after its sender had left.
+All three guards missed it: the sender was checked only before the first send, ledger time stands still without a leader, and the pause changed no version.
+
+Now `BlockingEdit` wakes its caller before any send that comes over 0.5 s after the last check. A cut is not asked again, since a pause that nobody waits for must outlast an election. So it can still replace a raise that waited for the same leader.
+`edits_given_up_in_election` shows it on real processes, and `GivenUpEditsTest` has both rules.
+
 ## Still possible
 
 Each has a test whose name starts with `knownIssue`.

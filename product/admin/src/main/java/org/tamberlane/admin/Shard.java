@@ -13,7 +13,16 @@ import org.tamberlane.books.command.Result;
  */
 public interface Shard {
     /** Returns once the command is committed. After an exception, it may or may not be. */
-    Result submit(Command command);
+    default Result submit(Command command) {
+        return submit(command, () -> {});
+    }
+
+    /**
+     * The same, for a command that must not outlive its reason.
+     *
+     * @param beforeLateSend throws if the command may no longer be sent. It runs when that has had to wait, as for a leader.
+     */
+    Result submit(Command command, Runnable beforeLateSend);
 
     /** Holds a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
     HeldEdit hold(String campaignId);
@@ -38,8 +47,8 @@ public interface Shard {
         /** Throws if the edit must be refused for want of a majority, and never waits. */
         void checkMajority();
 
-        /** Returns once the command is committed. After an exception, it may or may not be. */
-        Result submit(Command command);
+        /** As {@link Shard#submit(Command, Runnable)}. */
+        Result submit(Command command, Runnable beforeLateSend);
 
         /** Ends the edit, and returns once it may be answered as done. */
         void finish();

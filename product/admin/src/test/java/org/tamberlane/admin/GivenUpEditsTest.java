@@ -197,6 +197,27 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
+    void aResumeThatWaitedForALeaderUndoesNoPauseThatChangedNothing() throws IOException {
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        shard.sendsLate = true;
+
+        assertThat(giveUpAtTheFirstWrite(
+                        patch("{\"status\": \"active\"}"),
+                        () -> api.patch("a", CUT).expect(200)))
+                .isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void aCutThatWaitedForALeaderIsMadeThoughItsSenderLeftLongAgo() throws IOException {
+        shard.sendsLate = true;
+
+        assertThat(giveUpAtTheFirstWrite(patch(CUT), () -> api.nanos.addAndGet(3_000_000_000L)))
+                .isEqualTo(200);
+    }
+
+    @Test
     void knownIssueAHalfClosedResumeOfARecentPauseIsRefused() throws IOException {
         api.patch("a", CUT).expect(200);
         int status = sendHalfClosed(patch("{\"status\": \"active\"}"));

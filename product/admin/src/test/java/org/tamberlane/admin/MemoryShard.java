@@ -30,6 +30,7 @@ final class MemoryShard implements Shard {
     volatile Runnable beforeCatchUp = () -> {};
     volatile boolean hasMajority = true;
     volatile boolean hearsLeader = true;
+    volatile boolean sendsLate;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
     volatile long failingWinRow = -1;
@@ -40,8 +41,11 @@ final class MemoryShard implements Shard {
     private final List<WinRow> wins = new ArrayList<>();
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command command, Runnable beforeLateSend) {
         beforeSubmit.accept(command);
+        if (sendsLate) {
+            beforeLateSend.run();
+        }
         submitted.add(command);
         return commit(command);
     }
@@ -58,8 +62,8 @@ final class MemoryShard implements Shard {
             }
 
             @Override
-            public Result submit(Command command) {
-                return MemoryShard.this.submit(command);
+            public Result submit(Command command, Runnable beforeLateSend) {
+                return MemoryShard.this.submit(command, beforeLateSend);
             }
 
             @Override

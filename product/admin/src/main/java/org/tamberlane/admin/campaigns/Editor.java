@@ -145,7 +145,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     /** For a write that changes nothing. */
     private WriteOutcome ask(CampaignWrite write, long key) {
-        Result result = held().submit(new Command.Edit(writer.actor(), List.of(write)).withKey(key));
+        Result result = held().submit(new Command.Edit(writer.actor(), List.of(write)).withKey(key), () -> {});
         return ((Result.Edited) result).outcomes().getFirst();
     }
 

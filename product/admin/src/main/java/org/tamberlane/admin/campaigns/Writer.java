@@ -3,8 +3,8 @@ package org.tamberlane.admin.campaigns;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.campaigns.Change.Manner;
 import org.tamberlane.admin.http.Sender;
@@ -36,7 +36,11 @@ record Writer(Sender sender, boolean refusesSteep) {
      * @param overtaken they have yielded to other writes once, and must not be kept out for ever
      */
     List<WriteOutcome> commit(
-            Shard shard, Function<Command, Result> submit, List<Change> changes, long key, boolean overtaken) {
+            Shard shard,
+            BiFunction<Command, Runnable, Result> submit,
+            List<Change> changes,
+            long key,
+            boolean overtaken) {
         boolean harmless = changes.stream().allMatch(Change::isHarmless);
         long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         long freshMillis = FRESH_MILLIS;
@@ -49,8 +53,11 @@ record Writer(Sender sender, boolean refusesSteep) {
                                     .toList())
                     .withKey(key);
             // One that can undo no cut is not kept waiting by a slow ledger.
-            long allowedMillis = harmless && manner != Manner.OVERRIDES ? MOST_FRESH_MILLIS : freshMillis;
-            Result result = submit.apply(edit.with(new Freshness(seenMillis + allowedMillis)));
+            boolean undoesNoCut = harmless && manner != Manner.OVERRIDES;
+            long allowedMillis = undoesNoCut ? MOST_FRESH_MILLIS : freshMillis;
+            // Ledger time stands still without a leader, so it can't end the wait for one.
+            Runnable beforeLateSend = undoesNoCut ? () -> {} : () -> sender.requireWaiting(harmless, () -> false);
+            Result result = submit.apply(edit.with(new Freshness(seenMillis + allowedMillis)), beforeLateSend);
             if (!(result instanceof Result.Late late)) {
                 return ((Result.Edited) result).outcomes();
             }
@@ -70,7 +77,15 @@ record Writer(Sender sender, boolean refusesSteep) {
     }
 
     private static boolean undoNothingRecent(Shard shard, List<Change> changes) {
+        if (!shard.hearsLeader()) {
+            return false;
+        }
+        long startNanos = System.nanoTime();
         shard.catchUp();
+        // Later edits may have waited for the same leader, and be just behind the read.
+        if (Duration.ofNanos(System.nanoTime() - startNanos).toMillis() > FRESH_MILLIS) {
+            return false;
+        }
         return changes.stream().noneMatch(change -> {
             Set<Merge.Part> parts = change.parts();
             return shard.read(books -> {

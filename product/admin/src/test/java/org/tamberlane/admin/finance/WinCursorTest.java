@@ -24,7 +24,7 @@ class WinCursorTest {
         final NavigableSet<Long> rows = new TreeSet<>(List.of(0L, 1L, 100L, 200L));
 
         @Override
-        public Result submit(Command command) {
+        public Result submit(Command command, Runnable beforeLateSend) {
             return books.apply(List.of(command), _ -> {}).getFirst();
         }
 

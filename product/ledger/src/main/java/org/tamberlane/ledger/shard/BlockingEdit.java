@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.shard;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,9 @@ import org.tamberlane.escrow.quorum.PendingEdit.Step;
  * brings news, so the caller wakes only when it can go on.
  */
 final class BlockingEdit implements Shard.HeldEdit {
+    /** After this long the caller is woken to say whether its command may still be sent. */
+    private static final long APPROVAL_NANOS = Duration.ofMillis(500).toNanos();
+
     private final ShardBooks books;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
@@ -36,8 +40,8 @@ final class BlockingEdit implements Shard.HeldEdit {
         final byte[] entry;
         final List<CompletableFuture<Committed>> copies = new ArrayList<>();
 
-        @Nullable
-        Result result;
+        long approvedNanos = System.nanoTime();
+        volatile @Nullable Result result;
 
         Proposal(Command command, byte[] entry) {
             this.command = command;
@@ -62,7 +66,7 @@ final class BlockingEdit implements Shard.HeldEdit {
     }
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command command, Runnable beforeLateSend) {
         var made = new Proposal(command, books.encode(List.of(command)));
         record Plan(boolean mayCut, boolean recalls) {}
         Plan plan = books.withBooks(
@@ -73,6 +77,15 @@ final class BlockingEdit implements Shard.HeldEdit {
                 edit.allowLateHold(!plan.mayCut(), nowNanos);
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
+            while (made.result == null) {
+                beforeLateSend.run();
+                await(nowNanos -> {
+                    made.approvedNanos = nowNanos;
+                    if (made.result == null) {
+                        send(made);
+                    }
+                });
+            }
         } finally {
             endpoint.run(_ -> proposal = null);
             made.copies.forEach(copy -> copy.cancel(false));
@@ -99,9 +112,17 @@ final class BlockingEdit implements Shard.HeldEdit {
         if (waiting == null || waiting.isDone()) {
             return;
         }
-        switch (edit.next(System.nanoTime())) {
+        long nowNanos = System.nanoTime();
+        switch (edit.next(nowNanos)) {
             case WAIT -> {}
-            case SEND -> send(Objects.requireNonNull(proposal));
+            case SEND -> {
+                Proposal due = Objects.requireNonNull(proposal);
+                if (nowNanos - due.approvedNanos < APPROVAL_NANOS) {
+                    send(due);
+                } else {
+                    waiting.complete(null);
+                }
+            }
             case PROCEED -> waiting.complete(null);
             case NO_MAJORITY -> waiting.completeExceptionally(noMajority());
             case NO_COMMIT -> waiting.completeExceptionally(unavailable(lastError));

@@ -32,7 +32,6 @@ import org.tamberlane.ledger.link.Peers;
 
 /** One shard as this node serves it: reads from its own replica, and writes by way of the leader. Methods block. */
 public final class HostedShard implements Shard {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration RETRY = Duration.ofMillis(50);
     /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
@@ -80,9 +79,9 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command command, Runnable beforeLateSend) {
         try (BlockingEdit edit = begin(HoldPlan.scopeOf(command, books.campaignNumbers()))) {
-            Result result = edit.submit(command);
+            Result result = edit.submit(command, beforeLateSend);
             edit.finish();
             return result;
         }
@@ -100,7 +99,7 @@ public final class HostedShard implements Shard {
                 edit.checkMajority();
                 if (!hearsLeader()) {
                     // It commits once any replica has a leader, which tells an election from a broken link.
-                    var _ = edit.submit(new Command.Edit(self, List.of(CampaignWrite.read(""))));
+                    var _ = edit.submit(new Command.Edit(self, List.of(CampaignWrite.read(""))), () -> {});
                     if (!hearsLeader()) {
                         throw new UnavailableException("shard " + books.shard() + ": this node can't reach the leader");
                     }
@@ -141,11 +140,15 @@ public final class HostedShard implements Shard {
     }
 
     private void catchUp(Runnable whileWaiting) {
-        patiently(() -> {
+        var patience = new ReadPatience(log.appliedIndex(), System.nanoTime());
+        patiently(patience, () -> {
             try {
                 Future<Void> current = log.awaitCurrent();
                 do {
                     whileWaiting.run();
+                    if (!current.isDone()) {
+                        patience.note(log.appliedIndex(), System.nanoTime());
+                    }
                 } while (!endsSoon(current));
             } catch (ExecutionException e) {
                 throw new IOException(whyNotReady().orElse("no leader confirmed the read"), e);
@@ -254,14 +257,13 @@ public final class HostedShard implements Shard {
         return name;
     }
 
-    private <T> T patiently(Attempt<T> attempt) {
-        long startNanos = System.nanoTime();
+    private <T> T patiently(ReadPatience patience, Attempt<T> attempt) {
         try {
             while (true) {
                 try {
                     return attempt.run();
                 } catch (IOException e) {
-                    if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+                    if (patience.hasRunOut(System.nanoTime())) {
                         throw new UnavailableException("shard " + books.shard() + ": " + e.getMessage(), e);
                     }
                     Thread.sleep(RETRY);
