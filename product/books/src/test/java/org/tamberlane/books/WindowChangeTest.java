@@ -193,6 +193,28 @@ class WindowChangeTest {
         assertThat(story.held()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void yesterdayKeepsForTheLongWindowOnlyWhatWasLeasedUnderIt(long leasedUnderIt) {
+        setWindow(1_800);
+        Bid old = holder.want(leasedUnderIt).bid();
+        holder.used = leasedUnderIt;
+        story.pass(4_000, holder);
+        setWindow(10);
+        story.pass(12_000, holder);
+        holder.want(30);
+        story.wall("2027-01-04T23:59:59Z");
+        story.pass(1_000, holder);
+        story.wall("2027-01-05T00:00:00Z");
+        story.pass(UNTIL_RETURNED, holder);
+
+        assertThat(story.spend("2027-01-04").heldNanoUsd()).isEqualTo(leasedUnderIt * DOLLAR);
+        if (leasedUnderIt > 0) {
+            story.win(old, 1);
+            assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
+        }
+    }
+
     private void beLongForAMoment() {
         setWindow(1_800);
         story.pass(4_000, holder);

@@ -209,6 +209,15 @@ final class Accounts {
                 && rows.get(account, UNRESOLVED_IN_CLOSED_PERIODS) - rows.get(account, LAPSED) > 0;
     }
 
+    /** No less than is unresolved in the periods up to this one that are still open. */
+    long openUpToNanoUsd(int account, long lastPeriod, Timeline timeline) {
+        long sum = 0;
+        for (int i = 0; i < periods.count(account) && periods.period(account, i) <= lastPeriod; i++) {
+            sum += timeline.isOpen(periods.period(account, i)) ? Math.max(0, periods.nanoUsd(account, i)) : 0;
+        }
+        return sum;
+    }
+
     /** The period that the stamp falls in counts in part. An ended lease's money may never have been bid. */
     long unresolvedSinceNanoUsd(int account, long stampMillis) {
         long first = Timeline.periodOf(stampMillis);

@@ -78,7 +78,10 @@ final class Calendar {
         }
         long left = mostCampaigns - visitUpTo(byWall, timeline.wallMillis(), mostCampaigns);
         left -= visitUpTo(unprepared, timeline.wallMillis() + leadMillis(), left);
-        visitUpTo(byStamp, timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS - 1, left);
+        long closedBeforePeriod = timeline.format() >= Format.OWN_SHARES
+                ? timeline.closedPeriods().end()
+                : timeline.firstOpenPeriod();
+        visitUpTo(byStamp, closedBeforePeriod * Timeline.PERIOD_MILLIS - 1, left);
     }
 
     /** Lets a campaign that is edited or bidding go ahead of the others. */

@@ -16,6 +16,7 @@ import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.wire.Format;
@@ -325,20 +326,31 @@ public final class CampaignBook extends Page {
         return true;
     }
 
-    /** A day lets go of its share once its last bids' period has closed, but for what uncommitted wins claim. */
+    /** A day lets go of its share once its last bids' period has closed, but for what uncommitted wins claim, and what is still open under an earlier, longer window. */
     void endSharing(Claimants claimants) {
         for (Day day : days.all()) {
             Day earlier = day.earlier();
-            if (earlier != null && Timeline.periodOf(earlier.sharedUntilStampMillis) < timeline.firstOpenPeriod()) {
+            long last = earlier == null ? 0 : Timeline.periodOf(earlier.sharedUntilStampMillis);
+            if (earlier != null && hasClosedForShares(last)) {
                 // Not only what a closing has kept: a bid's money may have been reported under a later stamp.
                 long claimed = accountsOf(day)
-                        .mapToLong(
-                                account -> Math.min(heldNanoUsd(account), claimants.claimedNanoUsd(table.id(account))))
+                        .mapToLong(account -> Math.min(
+                                heldNanoUsd(account),
+                                Claim.sum(
+                                        claimants.claimedNanoUsd(table.id(account)),
+                                        table.openUpToNanoUsd(account, last, timeline))))
                         .sum();
                 earlier.setShared(Math.min(earlier.sharedNanoUsd, claimed));
                 day.setEarlier(earlier.sharedNanoUsd == 0 ? null : earlier);
             }
         }
+    }
+
+    private boolean hasClosedForShares(long period) {
+        return period < timeline.firstOpenPeriod()
+                || (timeline.format() >= Format.OWN_SHARES
+                        && period < Timeline.periodOf(timeline.ledgerMillis())
+                        && !timeline.isOpen(period));
     }
 
     /** A day that began to share twice lost count of the first share, which then stayed held. */
