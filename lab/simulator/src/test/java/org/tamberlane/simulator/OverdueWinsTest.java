@@ -131,12 +131,17 @@ class OverdueWinsTest {
 
     @Test
     void itIsChargedThoughNoBrokerLivedToPassItsClaimsOn() {
+        setBudget(100);
+        run(ofSeconds(5));
+        won = bidder.bid(ID);
+        setBudget(0);
+        run(Duration.ofMillis(500));
         world.brokers().forEach(Node::crash);
         spoolTheWin(NOTICES);
         bidder.crash();
         world.brokers().forEach(Node::start);
         // Until 41 s after the cut.
-        run(ofSeconds(30));
+        run(Duration.ofMillis(37_500));
         assertThat(shard.books().state().closingDelayMillis()).isZero();
         shard.store().capture();
         world.network().removeFilter(NOTICES);

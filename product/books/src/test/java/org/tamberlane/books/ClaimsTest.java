@@ -116,7 +116,7 @@ class ClaimsTest {
     }
 
     @Test
-    void aSilentBrokerKeepsAllItsMoneyForTheWinsThatWereTakenInTime() {
+    void aSilentBrokerKeepsItsLastBidsMoneyForTheWinsThatWereTakenInTime() {
         story.pass(WINDOW_MILLIS + 33_000);
         story.restart();
         win(other, new Custody(TAKER, stampMillis(), true));
@@ -130,13 +130,26 @@ class ClaimsTest {
 
     @Test
     void aBrokerThatFallsSilentAfterTheCutKeepsItNoLonger() {
-        story.pass(WINDOW_MILLIS, holder);
+        story.pass(3_000, holder);
         story.restart();
-        story.pass(34_000);
+        story.pass(WINDOW_MILLIS + 31_000);
         assertThat(story.held()).isEqualTo(3);
 
         story.pass(1_000);
         assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void theOlderLostBidsOfALeaseThatHasExpiredFreeTheirMoneyAsUsual() {
+        story.put(Story.campaign(5));
+        Story.Holder second = story.holder().want(2);
+        second.bid();
+        story.pass(60_000, second, holder);
+        second.bid();
+        second.renew();
+        story.pass(Story.UNTIL_CLOSED - 60_000, holder);
+
+        assertThat(story.held()).isEqualTo(1);
     }
 
     @Test
@@ -147,7 +160,7 @@ class ClaimsTest {
         story.pass(Story.UNTIL_CLOSED, second);
         Bid young = second.bid();
         story.put(Story.campaign(0));
-        story.pass(20_000);
+        story.pass(5_000);
         win(old, new Custody(TAKER, old.stampMillis(), true));
         win(young, new Custody(TAKER, young.stampMillis(), true));
 

@@ -189,9 +189,7 @@ final class Leases {
             long forfeited = accounts.note(account, report, used);
             long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
             long forfeitStampMillis = Math.clamp(report.usedStampMillis() - report.forfeitAgeMillis(), 0, stampMillis);
-            long earlier = timeline.format() >= Format.DATED_FORFEITS && timeline.isOfEarlierWindow(forfeitStampMillis)
-                    ? forfeited
-                    : 0;
+            long earlier = timeline.format() >= Format.DATED_FORFEITS ? forfeited : 0;
             periods.use(account, forfeitStampMillis, earlier);
             periods.use(account, stampMillis, used - earlier);
             accounts.report(account, used, returned, report.wantedNanoUsd());

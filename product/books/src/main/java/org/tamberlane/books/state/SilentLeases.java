@@ -11,22 +11,23 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The leases whose brokers can't be heard, and so can't pass claims on. Any of their bids may have a win that waits, so
- * none of their money lapses until it is {@link Timeline#returnDueMillis due back}.
+ * The leases whose brokers can't be heard, and so can't pass claims on. None of such a lease's money lapses while it may
+ * yet be renewed. Once it has expired, only its last bids' money waits, until it is {@link Timeline#returnDueMillis due
+ * back}: campaigns live on what their older lost bids free.
  */
 final class SilentLeases {
     /** Less than is left of a period's grace after a bidder's link has been silent for a lease. */
     private static final long SILENCE_MILLIS = 3_000;
 
     /** For the wins to commit once their broker is heard again. */
-    private static final long CATCH_UP_MILLIS = 10_000;
+    private static final long CATCH_UP_MILLIS = 5_000;
 
-    private static final long FOR_GOOD = Long.MAX_VALUE;
+    private static final long EXPIRED = Long.MAX_VALUE;
 
     /**
-     * @param sincePeriod no period from this one on had closed when it began
-     * @param heardMillis from when the money's return is timed
-     * @param caughtUpMillis when it ends before that
+     * @param sincePeriod the first whose money it keeps
+     * @param heardMillis the last renewal before it
+     * @param caughtUpMillis when it ends, or {@link #EXPIRED}
      */
     private record Silence(long sincePeriod, long windowMillis, long heardMillis, long caughtUpMillis) {}
 
@@ -49,16 +50,18 @@ final class SilentLeases {
         if (silentMillis < SILENCE_MILLIS || timeline.format() < Format.LONG_CLAIMS) {
             return;
         }
+        long windowMillis = timeline.shortestWindowMillis();
+        if (silentMillis >= Terms.LEASE_MILLIS) {
+            long lastPeriod = Timeline.periodOf(Math.max(lease.renewedMillis, timeline.windowFromMillis()));
+            byLease.put(lease.id(), new Silence(lastPeriod, windowMillis, lease.renewedMillis, EXPIRED));
+            return;
+        }
         Silence known = byLease.get(lease.id());
-        boolean expires = silentMillis >= Terms.LEASE_MILLIS;
-        byLease.put(
-                lease.id(),
-                new Silence(
-                        known == null ? timeline.closedPeriods().end() : known.sincePeriod,
-                        known == null ? timeline.shortestWindowMillis() : known.windowMillis,
-                        // Or a broker that keeps falling silent would keep its money for ever.
-                        known == null || expires ? lease.renewedMillis : known.heardMillis,
-                        expires ? FOR_GOOD : timeline.ledgerMillis() + CATCH_UP_MILLIS));
+        long heardMillis = known == null ? lease.renewedMillis : known.heardMillis;
+        // A broker that keeps falling silent must not keep its money for ever.
+        long caughtUpMillis = Math.min(timeline.ledgerMillis(), heardMillis + Terms.LEASE_MILLIS) + CATCH_UP_MILLIS;
+        long sincePeriod = known == null ? timeline.closedPeriods().end() : known.sincePeriod;
+        byLease.put(lease.id(), new Silence(sincePeriod, windowMillis, heardMillis, caughtUpMillis));
     }
 
     /** A generation's bids end with it, so its money waits no longer for a broker that falls silent afterwards. */
@@ -91,7 +94,7 @@ final class SilentLeases {
 
     boolean keeps(AccountId account) {
         Silence silence = byLease.get(account.brokerLease());
-        if (silence == null) {
+        if (silence == null || (silence.caughtUpMillis == EXPIRED && timeline.isOpen(silence.sincePeriod))) {
             return false;
         }
         long key = key(account.campaign(), account.generation());
