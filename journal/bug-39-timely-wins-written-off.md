@@ -20,8 +20,8 @@ From format 6:
 ## What failed
 
 - **Keeping all of an expired lease's money** until promise 4's limit. A second tester, also a model, showed that a campaign which lives on what its lost bids free then made no bid for a whole window after one broker's crash. A dead bidder's money also waited a second time.
-- **Claiming every overdue win at once.** With the 300 s window a starved ledger then had claims to log that it had not had, and the simulator's `STARVED` runs committed less. So claims still begin only when some win is nearly due.
-- We first blamed those claims for one seed's 75%. Removing them changed nothing: a ledger that was younger than its window took its first periods for nearly due. That is mended too.
+- **Claiming every overdue win at once.** Any backlog of a second then puts claims in the log, and they keep as much of older lost bids' money. So claims still begin only when some win is nearly due.
+- We blamed those claims for a `STARVED` seed that committed 75% of capacity, and a commit message says so. Removing them changed nothing: a ledger that was younger than its window took its first periods for nearly due. With that mended the seed has no claims, and commits 87%.
 
 ## Cost
 

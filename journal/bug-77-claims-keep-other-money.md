@@ -18,7 +18,7 @@ Naming eight times as many bids in short claims took `STARVED` seed 9 from 91% o
 
 ## Cost
 
-A backlog over 40,000 campaigns takes under 70 kB to claim, where it took under 20. Groups cost `STARVED` seeds 7 and 9 two or three points of capacity.
+A backlog over 40,000 campaigns takes under 70 kB to claim, where it took under 20. While it had claims to log, `STARVED` seed 7 committed 89% of capacity with groups and 92% without.
 
 ## Left open
 

@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayInputStream;
@@ -150,6 +151,15 @@ class ClaimsTest {
         story.pass(Story.UNTIL_CLOSED - 60_000, holder);
 
         assertThat(story.held()).isEqualTo(1);
+    }
+
+    /** Expected to fail. */
+    @Test
+    void aTimelyWinIsChargedThoughItsBidderDiedBeforeItCouldClaim() {
+        story.pass(Story.UNTIL_CLOSED, holder);
+        win(waiting, inTime);
+
+        expectToFail(() -> assertThat(story.charged()).isEqualTo(1));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,14 @@ class ClaimSummaryTest {
         assertThat(claims.bids().stream().map(AccountId::of))
                 .containsExactlyElementsOf(
                         claims.largest().reversed().stream().map(Claim::account).toList());
+    }
+
+    /** Expected to fail. */
+    @Test
+    void noAccountIsClaimedForMoreThanItsWins() {
+        Map<AccountId, Long> claimed = claimed(summarise(300, Format.NEWEST));
+
+        expectToFail(() -> assertThat(claimed).isEqualTo(due.nanoUsdByAccount()));
     }
 
     @Test
