@@ -53,6 +53,12 @@ All three guards missed it: the sender was checked only before the first send, l
 Now `BlockingEdit` wakes its caller before any send that comes over 0.5 s after the last check. A cut is not asked again, since a pause that nobody waits for must outlast an election. So it can still replace a raise that waited for the same leader.
 `edits_given_up_in_election` shows it on real processes, and `GivenUpEditsTest` has both rules.
 
+## Behind a queue
+
+The same tester queued 3,500 connections ahead of three edits at a frozen node. Accepting them took longer than the half second after a stall in which requests count as old, so a raise undid a confirmed cut.
+Now a connection's first request is dated from when its port began on that unbroken queue. A longer fixed window would only have moved the number. `edits_woken_behind_queue` shows it, and `StalledNodeTest` has the rule.
+A later request on a connection that was kept alive is still dated from when it is read.
+
 ## Still possible
 
 Each has a test whose name starts with `knownIssue`.

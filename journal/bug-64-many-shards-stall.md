@@ -19,4 +19,4 @@ They now ask about all waiting shards at once, which has no test of its own. The
 
 [Stretching the time-outs on a starved node](bug-81-starved-ledger-changes-leader.md) was not enough alone, with 26 leaders after 80 s, because the Raft thread often ran on time. So they also grow by 75 ms for each shard past the eighth that has no leader, and calls between replicas get as much longer.
 Before, no shard had a leader after 90 s. Now the cluster was ready in about 100 s, in one run on a machine that was busy besides. Idle, it then uses nearly all of the four cores. `StrainTest` has the rule.
-The cost is up to 4 s more in Raft's own time-outs while many shards have no leader.
+The cost is up to 4 s more in Raft's own time-outs while many shards have no leader. With 32 shards on four busy cores, nodes were ready 7 to 15 s after each of six partitions, against the 3 to 10 s above, though under another load. It was not measured again on idle cores.

@@ -1,10 +1,14 @@
 package org.tamberlane.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
+import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,24 @@ class StalledNodeTest extends ApiTest {
         String budget = api.get("/v1/campaigns/a").text("daily_budget");
 
         expectToFail(() -> assertThat(budget).isEqualTo("900.00"));
+    }
+
+    @Test
+    void anEditWhoseConnectionCameAsItWokeUndoesNoCutThoughItIsReadLater() throws Exception {
+        api.patch("a", "{\"daily_budget\": 5}").expect(200);
+        api.nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        api.stalls.tick();
+        api.nanos.addAndGet(Duration.ofMillis(510).toNanos());
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        String raise = "{\"daily_budget\": 900}";
+        try (Socket socket = api.ask("PATCH /v1/campaigns/a HTTP/1.1\r\nContent-Length: " + raise.length())) {
+            socket.getOutputStream().write(raise.getBytes(UTF_8));
+            // The request's age is in real time.
+            awake.completeOnTimeout(true, 2, TimeUnit.SECONDS);
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .endsWith("503");
+        }
     }
 
     @Test

@@ -16,11 +16,15 @@ public final class Sender {
     private final Stalls stalls;
     private final long readNanos;
 
+    /** A node that wakes can take seconds to work through the connections that queued meanwhile. */
+    private final long queuedNanos;
+
     /** Make it as soon as the call arrives. */
     public Sender(Call call, Stalls stalls) {
         this.call = call;
         this.stalls = stalls;
         this.readNanos = stalls.nowNanos();
+        this.queuedNanos = readNanos - call.request().ageNanos();
     }
 
     public String actor() {
@@ -28,7 +32,7 @@ public final class Sender {
     }
 
     public boolean isSurelyWaiting() {
-        return !call.request().hasClientLeft() && !stalls.heldUp(readNanos);
+        return !call.request().hasClientLeft() && !stalls.heldUp(queuedNanos);
     }
 
     /**
@@ -46,12 +50,12 @@ public final class Sender {
             throw new UnavailableException("the caller has closed its connection, so the edit was given up");
         }
         // A proxy, or a broken network, keeps a connection open that the sender has left.
-        if (!harmless && stalls.heldUp(readNanos)) {
+        if (!harmless && stalls.heldUp(queuedNanos)) {
             throw new UnavailableException("this node stood still, so the edit may be older than others");
         }
     }
 
     private boolean hasJustArrived() {
-        return stalls.nowNanos() - readNanos < TAKING_HOLD_NANOS && !stalls.heldUp(readNanos);
+        return stalls.nowNanos() - readNanos < TAKING_HOLD_NANOS && !stalls.heldUp(queuedNanos);
     }
 }

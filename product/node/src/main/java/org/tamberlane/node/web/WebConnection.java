@@ -31,6 +31,7 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -289,6 +290,11 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
         boolean hasLeft = left.join();
         channel.closeFuture().removeListener(closed);
         return hasLeft;
+    }
+
+    /** For the first request, when the port began on its queue. For a later one, now. */
+    long takeQueuedNanos() {
+        return Objects.requireNonNullElseGet(channel.attr(Port.QUEUED_NANOS).getAndSet(null), System::nanoTime);
     }
 
     /** A call with no key gets no more time than an idle connection. */

@@ -39,6 +39,7 @@ public final class WebRequest {
     private static final int MOST_SKIPPED_BYTES = 64 << 10;
 
     private final WebConnection connection;
+    private final long queuedNanos;
     private final HttpRequest head;
     private final URI uri;
     private final HttpResponse answerHead = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -48,6 +49,7 @@ public final class WebRequest {
 
     WebRequest(WebConnection connection, HttpRequest head, URI uri) {
         this.connection = connection;
+        this.queuedNanos = connection.takeQueuedNanos();
         this.head = head;
         this.uri = uri;
     }
@@ -102,6 +104,11 @@ public final class WebRequest {
     /** Whether the client has closed the connection, or its half of it. Any thread may ask, once the body is read. */
     public boolean hasClientLeft() {
         return connection.hasClientLeft();
+    }
+
+    /** How long it may have waited since this node could first have seen it, behind other connections too. */
+    public long ageNanos() {
+        return System.nanoTime() - queuedNanos;
     }
 
     public void setAnswerHeader(String name, String value) {
