@@ -23,3 +23,7 @@ No pages are written while the spool is failing, and only a successful append en
 `PendingWins` now forgets a refusal once nothing is unsaved. Merely ignoring it while nothing is unsaved would have brought it back for the length of the next sync.
 
 **Tests.** `SickDiskTest.aMendedDiskKeepsCopiesAgainThoughTheLedgerTookWhatItRefused`, and the script `spool_mended_disk_keeps_no_copies`.
+
+## What can't be fixed
+
+A win has arrived once the kernel holds it, and a kill can come before the process runs again. `wire_kill_at_arrival` shows that. Such a win has had no answer, so only its sender's retry can save it.

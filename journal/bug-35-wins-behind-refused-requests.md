@@ -14,3 +14,5 @@ The refusal is still the connection's last answer, so only notices behind it hav
 **Test.** `RequestReaderTest.skipsAFaultyHeadWhoseRequestPlainlyEnds` and `readsNothingBehindARequestOfDoubtfulLength`.
 
 **Cost.** None known.
+
+**What can't be fixed.** Behind a request of doubtful length, no byte is known to start a request. `KnownIssuesTest.aWinBehindARequestOfDoubtfulLengthIsTaken` shows it.

@@ -12,6 +12,7 @@
 
 **Cost.** An atomic addition whenever a connection's held bytes change, which a request that is read whole does not do.
 
-**Still open.** Part of a TLS record counts as 17 KiB, so about 3,000 such requests in one turn reach the limit (computed).
-The other half of this bug is not fixed: one connection that brings 48 to 64 KiB in every turn keeps an old date, and is refused. Skipping the nap after such a read would move the date.
-But that nap is also what lets bytes behind a closed window arrive under the old date, so it would trade no-bids for late bids. The two need one fix, which knows the real window.
+**Part of a TLS record** counted as 17 KiB, so about 3,000 unfinished requests reached the limit. BoringSSL allocates only the length in the record's header, and that is now what counts.
+`RecordsTest.partOfARecordCountsAsTheWholeOfItAndNotAsTheLargest` failed first.
+
+**A steady pipeline** that brought 48 to 64 KiB in every turn kept an old date, and was refused. It was mended with [the closed window](bug-41-closed-window.md), which had the same cause.

@@ -11,7 +11,7 @@ An ad that does not fit is passed over for the next campaign. We did not cap the
 
 **Tests.** Two in `CostlyCampaignsTest`, which failed first, and `CampaignIndexerTest.aLargeCampaignKeepsNoOtherWaitingAndGivesWayToItsNextDefinition`, written with the fix.
 
-**Not done.** A bidding thread that is stuck for another reason still fails no readiness check. Large definitions wait for each other.
+**Not done.** Large definitions wait for each other.
 
 **Cost.** A pass over a template's pieces for each bid. Each large definition is published by itself, and hashed twice.
 
@@ -20,3 +20,11 @@ An ad that does not fit is passed over for the next campaign. We did not cap the
 A second tester, also a model, found that three edits a second of one 6 MB campaign kept every other large one from being indexed (`auction_edited_campaign_starves_large_ones`).
 Leaving a definition in the queue was the mistake: each newer one threw the written row away, and kept its place at the front. A definition now leaves the queue when its turn comes, and only a newer small one cancels it.
 My first test passed on the faulty code, as the row was written between two edits. `editsOfALargeCampaignWhileItIsWrittenLeaveAnotherItsTurn` uses one that takes far longer, and failed.
+
+## A stuck thread
+
+A bidder stayed ready whatever became of its request threads. Each of those, and each thread for handshakes, now notes the time after every poll or round, and says when it sleeps for want of work.
+All three readiness checks fail while one has been silent for 2 s, or if the accepting thread has died. Notices come through the same threads, so `bids` alone would not do.
+
+`HttpListenerTest.aThreadIsStuckWhileItHangsAndNotWhileItHasNoWork` was written with the fix. No input is known that hangs a real bidder, so the checks themselves were not seen to fail on one.
+It costs a reading of the clock for each round. A process that wakes from a long pause may be unready for a moment.

@@ -3,6 +3,8 @@
 **Today** a bid is a plain `sendmsg` whose header is always the same memory. One io_uring timer for each thread is set for no later than the deadline, and is linked to a read of
 `/dev/zero` into that header's count of buffers. Linux runs the read before the thread next leaves the kernel, so a thread that was frozen past the deadline sends nothing.
 
+The timer now zeroes the buffer's length instead, so that [Linux AIO can serve too](bug-43-pause-without-io-uring.md).
+
 ## The problem
 
 [The linked send](late-bids.md) took every bid through io_uring, with an update of the timer: 3,300 cycles a request, where one look at the clock would be 40.

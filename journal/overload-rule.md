@@ -3,6 +3,8 @@
 **Today** requests are served in order, and a queued one gets a 204 unread once it has used nine tenths of the time that its exchange usually allows for a bid (`Exchange.sheds`).
 That keeps answers on time for as long as a thread can read and refuse them all. It does not keep 90% of the bids at 1.8 times capacity, and no rule that answers in time can.
 
+Past that point, [a queue that nobody waits for is set aside](bug-85-overload-collapse.md).
+
 ## The problem
 
 `8187283` had two limits on a request's age, a detector that chose between them after half a second, and a ranking of exchanges. At 1.8 times its capacity it kept 33–89% of its bids, and we wanted 90%.

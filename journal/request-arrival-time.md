@@ -1,6 +1,6 @@
 # Dating a request
 
-Requests are still dated this way, now in [our own loop](request-loop.md). For shedding, see [overload-rule.md](overload-rule.md).
+Requests are still dated this way, now in [our own loop](request-loop.md). For bytes that a sender had to keep, see [bug 41](bug-41-closed-window.md). For shedding, see [overload-rule.md](overload-rule.md).
 
 **Problem.** After a pause, socket buffers and the accept queue hold old requests. Timed from the read, each would get a
 bid long after its deadline.

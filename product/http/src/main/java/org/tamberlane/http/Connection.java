@@ -130,6 +130,7 @@ final class Connection implements Responder {
         if (requests.isEmpty()) {
             reader = null;
             worker.takeBack(requests);
+            socket.endedBetweenRequests();
         } else {
             reader = requests;
             greet(requests, handled == 0);

@@ -1,11 +1,10 @@
 package org.tamberlane.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.http.RawClient.post;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.concurrent.TimeUnit;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -51,9 +50,5 @@ class KnownIssuesTest extends ListenerRig {
         }
         long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         expectToFail(() -> assertThat(tookMillis).isLessThan(SHORT_DEADLINE_MILLIS));
-    }
-
-    private static void expectToFail(ThrowingCallable promise) {
-        assertThatThrownBy(promise, "a known issue is fixed").isInstanceOf(AssertionError.class);
     }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * emptied, so an empty socket does not prove it new.
  *
  * <p>Bytes that follow a pile are dated earlier by as long as the pile waited, and the waits of piles that fill the window add
- * up. The lag ends once the sender has sent less than it could have. Until then it falls as the sender catches up.
+ * up until the sender has caught up. The lag ends once it has sent less than it could have. Until then it falls by degrees.
  */
 public final class SenderLag {
     /** Less than a sender may send before it needs an acknowledgement. */
@@ -26,6 +26,9 @@ public final class SenderLag {
     /** A sender that is behind is taken to gain at least one part in this many of the time that passes. */
     private static final int CATCHING_UP = 4;
 
+    /** A stall's own pile may end between requests, and a flight of the backlog may by chance. */
+    private static final int TELLING_ENDS = 3;
+
     private long roundTripNanos = LEAST_ROUND_TRIP_NANOS;
     private int fullBytes = LEAST_FULL_BYTES;
     private long dateNanos;
@@ -34,6 +37,9 @@ public final class SenderLag {
     private long pileBytes;
 
     private long pileSinceNanos;
+
+    private long pileWaitedNanos;
+    private int endsSinceStall;
 
     private long lagNanos;
     private long fallsFromNanos;
@@ -86,13 +92,28 @@ public final class SenderLag {
         // Some of the window is on the wire, or too small for a segment.
         fullBytes = Math.max(windowBytes / 3 * 2, LEAST_FULL_BYTES);
         boolean full = pileBytes >= fullBytes;
-        long waitedNanos = nowNanos - (full ? dateNanos : emptyAtNanos);
-        if (full || (hasPile() && waitedNanos > lagNanos)) {
-            lagNanos = waitedNanos;
+        if (!hasPile()) {
+            return false;
+        }
+        pileWaitedNanos = nowNanos - emptyAtNanos;
+        endsSinceStall = pileWaitedNanos > MOST_JITTER_NANOS ? 0 : endsSinceStall;
+        if (full || pileWaitedNanos > lagNanos) {
+            lagNanos = full ? nowNanos - dateNanos : pileWaitedNanos;
             fallsFromNanos = nowNanos + this.roundTripNanos;
             freeSinceNanos = nowNanos;
             freeBytes = 0;
         }
         return full;
+    }
+
+    /**
+     * Says that the socket ran empty between two requests. A backlog is cut into segments with no regard for those, so the sender
+     * had none then, and only the last pile can have held it back.
+     */
+    public void endedBetweenRequests() {
+        endsSinceStall = Math.min(endsSinceStall + 1, TELLING_ENDS);
+        if (endsSinceStall == TELLING_ENDS) {
+            lagNanos = Math.min(lagNanos, pileWaitedNanos);
+        }
     }
 }

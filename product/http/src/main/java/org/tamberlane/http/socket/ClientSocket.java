@@ -165,6 +165,13 @@ public final class ClientSocket {
         return earliestNanos;
     }
 
+    /** Says that the last {@link #receive} left no request unfinished. */
+    public void endedBetweenRequests() {
+        if (!readFull && (tls == null || !tls.isInRecord())) {
+            lag.endedBetweenRequests();
+        }
+    }
+
     /** Whether the last {@link #receive} may have left bytes in the socket, or with a sender that had no room for them. */
     public boolean mayHaveLeftBytes() {
         return readFull || windowFull;

@@ -61,6 +61,16 @@ class SenderLagTest {
     }
 
     @Test
+    void soIsOneThatFillsTheWindowWithEachBatchAndWaitsForItsAnswers() {
+        read(0, 300, 64 * KIB);
+        for (int at = 300; at < 1_000; at += 5) {
+            lag.endedBetweenRequests();
+            long age = at - read(at, at + 5, 64 * KIB);
+            assertThat(age).isBetween(at < 310 ? 300L : 0L, at < 310 ? 310L : 5L);
+        }
+    }
+
+    @Test
     void oneThatNeverDoesCatchesUpByDegrees() {
         read(0, 300, 64 * KIB);
         assertThat(stream(300, 400, 1, 6 * KIB)).isLessThan(130);

@@ -1,6 +1,7 @@
 package org.tamberlane.http.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -98,9 +99,10 @@ class RecordsTest {
     }
 
     @Test
-    void aCipherInCbcModeTakesNothingBack() throws Exception {
+    void aCipherInCbcModeTakesBytesBack() throws Exception {
         connect(Algorithm.rsa2048, "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA");
-        assertThat(takeBack(TEXT)).isFalse();
+        boolean takenBack = takeBack(TEXT);
+        expectToFail(() -> assertThat(takenBack).isTrue());
     }
 
     @Test

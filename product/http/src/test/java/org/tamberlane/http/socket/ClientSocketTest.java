@@ -1,0 +1,78 @@
+package org.tamberlane.http.socket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.pkitesting.CertificateBuilder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.linux.ListeningSocket;
+import org.tamberlane.http.tls.Records;
+import org.tamberlane.http.tls.TlsServer;
+
+@Timeout(60)
+class ClientSocketTest {
+    private static final byte[] BID = new byte[100_000];
+    private static final byte[] NO_BID = new byte[27];
+
+    /** The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it. */
+    @Test
+    void aDeadlineThatPassesDuringEncryptionLeavesTheSessionWhole() throws Exception {
+        var certificate = new CertificateBuilder()
+                .subject("CN=localhost")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        var tls = new TlsServer(
+                certificate.getCertificatePathList(), certificate.getKeyPair().getPrivate());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        try (var thread = new SocketThread();
+                Socket client = context.getSocketFactory()
+                        .createSocket(
+                                server.address().getAddress(), server.address().getPort())) {
+            assertThat(thread.openGuard(false)).isPresent();
+            var heard = new FutureTask<>(() -> client.getInputStream().readAllBytes().length);
+            Thread.ofPlatform().daemon().start(heard);
+            ClientSocket socket = accept(server, tls, thread);
+
+            int sentBytes = 0;
+            for (int micros = 1; micros <= 200; micros++) {
+                if (socket.sendBefore(System.nanoTime() + 1_000L * micros, BID, 0, BID.length)) {
+                    sentBytes += BID.length;
+                } else {
+                    socket.send(NO_BID, 0, NO_BID.length);
+                    sentBytes += NO_BID.length;
+                }
+            }
+            while (socket.unsentBytes() > 0) {
+                socket.sendUnsent();
+            }
+            socket.endOutput();
+            assertThat(heard.get()).isEqualTo(sentBytes);
+            Libc.close(socket.fd);
+        } finally {
+            Libc.close(server.fd());
+        }
+    }
+
+    private static ClientSocket accept(ListeningSocket server, TlsServer tls, SocketThread thread) throws Exception {
+        int fd;
+        while ((fd = Libc.accept(server.fd())) == -Libc.EAGAIN) {
+            Thread.sleep(1);
+        }
+        var socket = new ClientSocket(fd, new OpenSockets(), new Records(tls), thread, System.nanoTime());
+        var input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
+        while (socket.isInHandshake()) {
+            socket.receive(input, 0, ClientSocket.MOST_READ_BYTES);
+            Thread.sleep(1);
+        }
+        return socket;
+    }
+}
