@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A bidder that is stopped under load must send no late bid, even without the kernel's guard (B1).
+"""A bidder that is stopped under load must send no late bid, even without io_uring (B1).
 
 With `kernel_guard: false` it is stopped 400 times for 120 ms, while it answers 100 requests for large bids.
-With --control the guard is on.
+With --control io_uring is on.
 """
 
 import random

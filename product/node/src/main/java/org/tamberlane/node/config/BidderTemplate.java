@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param threads zero for one a processor
  * @param idleTimeout how long an exchange's connection may stay unused
- * @param kernelGuard whether the kernel cancels a send that has missed its deadline, where it can
+ * @param kernelGuard whether the timer that cancels a late send may be that of io_uring
  */
 public record BidderTemplate(
         String listen, int httpPort, int bidPort, int threads, Duration idleTimeout, boolean kernelGuard) {}
