@@ -22,5 +22,5 @@ Ratis fixes its time-outs at the start, so `StretchedTimeouts` replaces a privat
 
 **Cost.** Starved followers take up to 1.25 s longer to replace a frozen leader, and up to 4 s longer where Raft's own time-out must do it. The Raft thread wakes 20 times a second more.
 
-**Still open.** Votes still share a link with notices. The simulator's nodes read a notice in over 40 µs, where real ones take about 0.1 µs, and there seed 940170340645 loses a permit.
+**Still open.** Votes still share a link with notices. The simulator's nodes read a notice in over 40 µs, where real ones take about 0.1 µs, and there seed 940170340645 lost a permit. Since a later change to claims it falls short in throughput instead.
 Of `STARVED` seeds 0 to 59, none loses a permit, but eight commit only 83 to 90% of what the ledger could. On b6e10370 two lost a permit, and one fell short. In two that were traced, the bidders' share had fallen to 0.1 or 0.2% while wins were refused, and rose too slowly once the spools were empty. A faster release was not tried.
