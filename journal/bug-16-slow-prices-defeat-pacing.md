@@ -38,7 +38,7 @@ The note blamed the cold start. We wrote the case `SLOW_PRICES` first, with five
 A new campaign whose first notices say that 2% win looks the same as one that wins 20% and hears of most of them three minutes later. To bid too little for the first breaks the delivery targets. So the second overshoots by up to 10%, once:
 from its first slow wins on, the replicas remember that it has them. `aNewCampaignWhoseFewPromptWinsHideManySlowOnesStillOvershoots` shows it. The delays of each exchange, over all campaigns, would tell the two apart in a fleet that has been running. That was not tried.
 
-The 4% that remains comes from the plan, which runs faster while it believes that few bids win. A flight of under four holds is not bounded at all, as it has no hold to spare.
+This first fix left 4% from the plan, which runs faster while it believes that few bids win, and did not bound a flight of under four holds.
 
 **Tests.** `PacingTest.slowPricesStartNoRush`. The scripts give 0.5% and 0.7% of the budget.
 
@@ -49,4 +49,39 @@ The 4% that remains comes from the plan, which runs faster while it believes tha
 - **The fix starved campaigns whose final losses are slow** (`money_slow_losses_starve_plan`). I had left final losses out, and where every loss is told nothing lapses, so each open bid counted in full for good. Losses now count in the share that is older than a hold.
   In the new case `MOSTLY_LOST` such a campaign was 5.5% of its budget behind after 20 minutes, and now 0.7%. "Losses first" at 20% won goes 2.9% ahead, where it went 2.0.
 - **"Whatever the delays" holds only at a steady win rate** (`money_new_slow_wins_rush`). A campaign that wins 2% must have fifty times its plan in open bids. If they all turn out to have won, and are told after three minutes, it is 90% of its budget ahead before any notice says so.
-  Until then its notices differ from those of a campaign that has begun to lose everything in no way. Stopping whenever the wins stop would bound it, at a cost in delivery that was not measured. This is open.
+  Until then its notices differ from those of a campaign that has begun to lose everything in no way. The next section bounds it.
+
+## The second fix: the latest wins
+
+The day's totals change too slowly, so each replica now notes when a campaign's wins come (`WinTimes`, in no snapshot), and the pacer reads three things from that (`AwaitedWins`).
+
+- **Silence.** When ten expected wins are missing, the campaign's leased money is recalled, and it bids at its plan's own speed. That trickle is what finds the next win.
+- **The slow share.** The newest period that has had a slow win is a front. What is still open just behind it has lost, which gives the share of the bids ahead of it that will win. Those count as spent, and the plan no longer takes them as lost.
+- **No win yet.** Every open bid counts as won, where silence used to be believed within a minute.
+
+| Furthest ahead, % of the budget; 12 bidders, seed 7 | Before | After |
+|---|---|---|
+| From 2% won to all, told after 3 minutes (`MOSTLY_LOST`) | 90.1 | 4.5 |
+| From 5% (`LEAPS`) | 77.4 | 1.7 |
+| From 20% | 9.6 | 1.4 |
+| All notices after 3 minutes, all won | 4.2 | 0.6 |
+| A ten-minute flight, the same (`SLOW_FLIGHTS`) | 64.8 | 7.9 |
+| The same, told after 20 s | 24.6 | 7.4 |
+
+**What we got wrong.**
+
+- A trickle at the plan's speed starved short flights that had no win yet, since their plan believed that nothing wins and hardly rose: 79% delivered. Counting the bids as won fixed both.
+- The first slow win ended the silence before it said how many win, and the campaign bid 11% in the next 15 s. So did a front that a stray slow win had set earlier. Only a measured share ends it now, and a jump in the delay starts the measure again.
+- Judging the period just behind the front counted wins that were still on their way as lost. It is judged one step later. With a memory of 32 wins the share swung between 0.6 and 1, and each dip let out more.
+- The plan took the awaited wins off what was left twice, as spent and as held, and a flight delivered 86%.
+- Money is known only by 5 s period. The last bids before a pause so seemed to come after the last win, and a campaign that won 2% fell 0.4% behind. Silence counts from the next period.
+
+**What can't be fixed.** If prompt wins go on as before and the bids that used to lose now win slowly, the ledger sees exactly what it would see without the change, until the first slow notice. It must then bid the same in both cases.
+To spend 99.6% at 2% won, as promised, takes most of the budget in open bids, so the other case overshoots. The same goes for a campaign whose notices were all slow already, and for a new one with a few prompt wins, which must keep up with a central counter from its first minutes.
+Even silence takes about 15 s to show. A campaign at 2% won that is catching up bids 12% of its budget in that time, which we saw on one seed.
+
+**Tests.** In `PacingTest`: `slowLossesHoldNothingBackAndSuddenSlowWinsStartNoRush`, `aLeapInSlowWinsStartsNoRush` and `aShortFlightWithSlowNoticesIsSpreadAndDelivered`.
+
+**Cost.** No format. `LOW_WIN_RATES` and `FIELD` deliver as before. A ten-minute flight that wins half and hears after three minutes delivers 72.2%, where it delivered 73.4%.
+One that wins a tenth and hears after 20 s runs 7% ahead, where it ran 2.5%.
+A campaign that wins few bids and is then outbid for a while takes longer to notice that it wins again. A restarted replica knows no silence until it has seen a win.

@@ -12,6 +12,6 @@
 
 **Test.** `ConsoleTest`, but for the last two and the part for write-offs.
 
-**Not changed.** The verdict can still blame pacing when it is the total budget that is being paced.
+**The verdict** blamed pacing when the total budget left today less than the daily one, so a user would change the wrong setting. It now names the total budget. `FleetTruthTest.aTotalBudgetThatBindsIsNamedInPlaceOfPacing` shows it.
 
 **Cost.** None.

@@ -15,4 +15,5 @@ Bids that were open stay held on both days as before.
 
 **Cost.** Format 6.
 
-**Left.** A campaign that crosses midnight with a few bids' worth, and uses them at once, still waits out the rest of the 5 s.
+**The rest.** A campaign that crossed midnight with a few bids' worth, and used them at once, still waited out the 5 s. The pacer now recalls its money as soon as a request is waiting and only the old day is in the way, and any recall frees the new generation of the old day.
+So a campaign that lacks nothing has no gap. `DeliveryTest.aCampaignThatCrossesMidnightWithAFewBidsGetsTheNewDayAtOnce` failed first, with 7 bids in 2 s. What such a recall brings back stays held on the old day until its last window ends.

@@ -8,13 +8,11 @@ And a multiplier above 1,000 got no bid however much was free.
 **Cause.** Short money is shared in ordinary bids, so every bidder got a piece. Each miss counted as demand, so none gave its piece back.
 The limit of 1,000 kept one absurd request from pulling a whole budget to one bidder, but did so by never asking.
 
-**This is open.** The fix below was made, and undone.
+## The first attempt
 
 **What was tried.** `LargeBid` asks for any amount that was missed. If money is scarce, or the amount is above 1,000 bids, a slice that has held only a piece for 2 s lets go.
 It then ignores such requests for a random time that doubles, so that in the end few enough ask for one to get it all. A broker gives scarce money to the first large want, instead of sharing it.
 Smaller amounts are still saved up while money is not scarce, since a paced campaign has no other way to afford them.
-
-**Not done.** Reports could name the least amount that is of use, and brokers and the ledger could lend in that unit. That would be exact, but changes the packed reports.
 
 **Why it was undone.** Four new unit cases and the three scripts passed. Then a second tester, also a model, found that it broke plainer use:
 
@@ -23,4 +21,25 @@ Smaller amounts are still saved up while money is not scarce, since a paced camp
 - An `even` campaign still could not save up for a multiplier of 1,001 (`money_paced_large_multiplier_never_bids`).
 
 All three have one root: a bidder does not know how much money is free, so it can only guess by asking. Ending a rest when money stops being scarce does not help, as resting is what makes it stop.
-The exact design, in which a report names the least useful amount and a lender gives all of it or nothing, is the one to try. Commit 52eb4321 has the attempt and its tests.
+Commit 52eb4321 has the attempt and its tests.
+
+## The fix
+
+A report has a second want, `LargeWant`, with the least amount that is of use and the most. The ordinary want no longer includes a large price that the slice lacks, so no pieces gather, and asking costs others nothing.
+
+- A slice asks for the least price that it has missed and the largest, and keeps only a price that it has whole. While money is scarce, a large miss is not counted as ordinary demand.
+- A broker lends whole, after the ordinary requests that are waiting, and asks the ledger for its bidders' least and their sum.
+- The pacer grants at least the least or nothing. It marks the campaign scarce if the leased money would make up the difference, and otherwise does nothing.
+- A paced campaign's mark keeps what the plan let out and nobody used, up to the price that waits. Only a large want can draw on it.
+
+**What we got wrong on the way.**
+
+- Letting the plan itself rise by the waiting price let an ordinary rush take the savings: 9.4% of the budget in 10 s. They are now apart from the plan.
+- With 100 bidders a paced campaign never bid. Ordinary wants took a few bids from each whole price as it reached the broker, which gave the rest back as a surplus. A broker now keeps more than half of a price, unless money is scarce.
+
+**Tests.** `LargeBidsTest`, of which 13 cases failed first for this bug's reason. They include the three things that the first attempt broke.
+
+**Cost.** Format 6; until then the limit of 1,000 and the pieces remain. A large price takes about 0.3 s longer to come, as it waits for a division. A slice grows by 32 bytes and a demand row by 32.
+A campaign without money goes on matching up to 2.5 large requests a second at each bidder, to learn that they still come.
+
+**Left.** Steady ordinary traffic keeps a second of its own money at each bidder, so a price that needs that too is not gathered.

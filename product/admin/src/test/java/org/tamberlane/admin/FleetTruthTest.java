@@ -82,6 +82,17 @@ class FleetTruthTest {
     }
 
     @Test
+    void aTotalBudgetThatBindsIsNamedInPlaceOfPacing() {
+        api.put(campaign("b").put("daily_budget", "1000").put("total_budget", "30"));
+        api.match("b", 0, 0, 64);
+        fleet.pass(1);
+        assertThat(api.get("/v1/campaigns/b/funnel").text("summary"))
+                .endsWith("its total budget holds most of its matches back.");
+        fleet.pass(30);
+        assertThat(api.get("/v1/campaigns/b/funnel").text("summary")).endsWith("was held back by its total budget.");
+    }
+
+    @Test
     void aCampaignStopsSayingThatItBidsWithinSeconds() {
         fleet.pass(6);
         assertThat(verdict()).startsWith("not_bidding: It last bid 6 s ago.");

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.pacing.DemandPacer;
+import org.tamberlane.escrow.message.Message.Open;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Standing;
 
@@ -77,7 +78,7 @@ class StandingBidsTest {
     void aNewLeaderChangesNothingBeforeItHasHeardEveryBroker() throws IOException {
         story.put(Story.campaign(40_000));
         pace(2_000, 100);
-        story.holder();
+        story.holder().renew();
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
         pacer = new DemandPacer();
         assertThat(pace(3_000, 1)).isEmpty();
@@ -88,10 +89,18 @@ class StandingBidsTest {
     void aNewLeaderPassesOnTheLastCountWhileADeadBrokerHoldsUpItsOwn() {
         story.put(Story.campaign(40_000));
         pace(2_000, 100);
-        story.holder();
+        story.holder().renew();
         pacer = new DemandPacer();
         pace(100, 50);
         assertThat(pacer.bidders()).isEqualTo(100);
+    }
+
+    /** A broker repeats its request for a lease until it has an answer, and then uses only one. */
+    @Test
+    void aLeaseThatWasOpenedTwiceDoesNotHoldUpTheCount() {
+        story.apply(new Command.OpenLease("broker", new Open(0, Story.KEY, "broker", "east")));
+        pace(2_000, 100);
+        assertThat(standingBids()).isEqualTo(512);
     }
 
     /** Returns the standing bids that were set meanwhile. */

@@ -92,7 +92,7 @@ final class DayCases {
         return 1 + 0.45 * Math.cos(2 * Math.PI * (slot - SLOTS * 16 / 24.0) / SLOTS);
     }
 
-    private static void putDelivery(Line line, Figures figures) {
+    static void putDelivery(Line line, Figures figures) {
         figures.putPercent("budget delivered, " + line.kind, line.spendNanoUsd, line.budgetNanoUsd);
         figures.putPercent(
                 "budget delivered by the reference, " + line.kind, line.referenceSpendNanoUsd, line.budgetNanoUsd);

@@ -53,6 +53,46 @@ final class RushCases {
         });
     }
 
+    /** At half time, campaigns come to win five times as often or more, and hear of that three minutes late. */
+    static void leaps(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = new ArrayList<>();
+        for (int percent : new int[] {5, 20}) {
+            Line line = winner("from %d%% won".formatted(percent), 100, 250, 300);
+            line.winShare = percent / 100.0;
+            lines.add(line);
+        }
+        Line hidden = winner("beside 20% that stay prompt", 100, 250, 300);
+        hidden.winShare = 0.2;
+        lines.add(hidden);
+        play(market, lines, size, figures, () -> {
+            for (Line line : lines) {
+                line.winShare = 1;
+                line.slowShare = 1;
+                line.slowMillis = 180_000;
+            }
+            hidden.slowShare = 0.8;
+        });
+    }
+
+    /** Flights whose notices are all slow. */
+    static void slowFlights(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = new ArrayList<>();
+        for (int seconds : new int[] {180, 20}) {
+            for (int percent : new int[] {100, 50, 10}) {
+                Line line = winner("after %d s, %d%% won".formatted(seconds, percent), 10, 250, 300);
+                line.end = Instant.ofEpochMilli(market.world.wallMillis()).plusSeconds(size.seconds());
+                line.winShare = percent / 100.0;
+                line.slowShare = 1;
+                line.slowMillis = 1_000L * seconds;
+                lines.add(line);
+            }
+        }
+        play(market, lines, size, figures, market::changeLeader);
+        lines.forEach(line -> DayCases.putDelivery(line, figures));
+    }
+
     private static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {
         market.write(lines);
         List<Watch> watches = lines.stream().map(Watch::new).toList();

@@ -210,6 +210,17 @@ public final class Market {
         }
     }
 
+    /** Offers the fleet alone an impression that counts as many. A bid on it wins in full. */
+    public void offer(Line line, BidderNode bidder, int impressions) {
+        line.matches++;
+        Bid bid = bidder.bid(line.id, "default", impressions, 0, true);
+        if (bid != null) {
+            line.bids++;
+            line.spendNanoUsd += bid.reservedNanoUsd();
+            notifyAfter(100, bidder, new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), 0));
+        }
+    }
+
     private void notifyAfter(long millis, BidderNode bidder, Notice notice) {
         world.scheduler().after(millis, () -> bidder.take(notice, _ -> {}));
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.delivery.market.Line;
+import org.tamberlane.delivery.market.Market;
 
 /** The delivery targets, on a fleet small enough to be quick. All time here is virtual. */
 class DeliveryTest {
@@ -46,6 +48,23 @@ class DeliveryTest {
     @Test
     void aNewRaisedOrResumedCampaignStartsWithinASecond() {
         assertThat(figures(Case.START, "ms to the first bid")).hasSize(3).allMatch(millis -> millis <= 1_000);
+    }
+
+    @Test
+    void aCampaignThatCrossesMidnightWithAFewBidsGetsTheNewDayAtOnce() {
+        var market = new Market(12, "2027-03-01T23:59:00Z", 7);
+        var line = new Line("", 1, 250, 0);
+        line.winShare = 1;
+        market.write(List.of(line));
+        market.run(2_000);
+        while (line.bids < 395) {
+            market.match(line, market.world.bidders().getFirst());
+            market.run(50);
+        }
+        market.run(60_000 - market.millis());
+        line.matchesPerSecond = 100;
+        market.run(2_000);
+        assertThat(line.bids).isGreaterThan(395 + 30);
     }
 
     private static List<Double> figures(Case which, String prefix) {

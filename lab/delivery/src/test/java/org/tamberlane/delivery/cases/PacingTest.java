@@ -75,12 +75,30 @@ class PacingTest {
     }
 
     @Test
-    void slowLossesHoldNothingBackButSuddenSlowWinsStillOvershoot() {
+    void slowLossesHoldNothingBackAndSuddenSlowWinsStartNoRush() {
         Figures figures = Case.MOSTLY_LOST.run(new Case.Size(12, 20, 1_200, 7));
         assertThat(named(figures, "furthest behind, slow losses")).hasSize(1).allMatch(percent -> percent <= 1);
-        List<Double> ahead = named(figures, "furthest ahead, sudden slow wins");
-        assertThatThrownBy(() -> assertThat(ahead).allMatch(percent -> percent <= 5), "expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(named(figures, "furthest ahead, sudden slow wins"))
+                .hasSize(1)
+                .allMatch(percent -> percent <= 5);
+    }
+
+    @Test
+    void aLeapInSlowWinsStartsNoRush() {
+        Figures figures = Case.LEAPS.run(new Case.Size(12, 20, 1_500, 7));
+        assertThat(named(figures, "furthest ahead")).hasSize(3).allMatch(percent -> percent <= 3);
+    }
+
+    @Test
+    void aShortFlightWithSlowNoticesIsSpreadAndDelivered() {
+        Figures figures = Case.SLOW_FLIGHTS.run(SIZE);
+        assertThat(named(figures, "furthest ahead")).hasSize(6).allMatch(percent -> percent <= 12);
+        List<Double> reference = named(figures, "budget delivered by the reference");
+        List<Double> delivered = named(figures, "budget delivered,");
+        assertThat(delivered).hasSize(6);
+        for (int i = 0; i < delivered.size(); i++) {
+            assertThat(delivered.get(i)).isGreaterThan(0.95 * reference.get(i));
+        }
     }
 
     @Test

@@ -55,7 +55,8 @@ public record DeliveryRoutes(
                 view.get().regions(List.of(situation.stops())),
                 diagnosis.stoppedExchanges(),
                 bidders.stream().map(NodeReport::traffic).reduce(Traffic.NONE, Traffic::plus));
-        Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around);
+        boolean totalBinds = situation.money().total() < situation.money().budget();
+        Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around, totalBinds);
         ObjectNode json =
                 heading(situation).put("state", Json.name(verdict.state())).put("summary", verdict.summary());
         ArrayNode problems = json.putArray("problems");

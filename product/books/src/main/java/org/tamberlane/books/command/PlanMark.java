@@ -13,6 +13,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param aheadNanoUsd how far ahead of that the campaign had run, less what it had since given back
  * @param firstBidMillis about when the day's bidding began, or zero if it had not
  * @param delaySeconds how long after its recent bids their ads could be shown, which ends the plan that much sooner
+ * @param savedNanoUsd what the plan let out and the campaign left, which is kept for a large bid
  */
 public record PlanMark(
         long wallMillis,
@@ -20,7 +21,19 @@ public record PlanMark(
         long perSecondNanoUsd,
         long aheadNanoUsd,
         long firstBidMillis,
-        int delaySeconds) {
+        int delaySeconds,
+        long savedNanoUsd) {
+    /** With nothing saved. */
+    public PlanMark(
+            long wallMillis,
+            long plannedNanoUsd,
+            long perSecondNanoUsd,
+            long aheadNanoUsd,
+            long firstBidMillis,
+            int delaySeconds) {
+        this(wallMillis, plannedNanoUsd, perSecondNanoUsd, aheadNanoUsd, firstBidMillis, delaySeconds, 0);
+    }
+
     public double perMilli() {
         return (double) perSecondNanoUsd / 1_000;
     }
@@ -41,10 +54,19 @@ public record PlanMark(
         if (out.has(Format.SHOWING_DELAYS)) {
             out.number(mark.delaySeconds);
         }
+        if (out.has(Format.LARGE_WANTS) && mark.savedNanoUsd > 0) {
+            out.number(mark.savedNanoUsd);
+        }
     }
 
     public static PlanMark read(WireReader in) {
         return new PlanMark(
-                in.amount(), in.amount(), in.amount(), in.amount(), in.amount(), in.more() ? in.index() : 0);
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.more() ? in.index() : 0,
+                in.more() ? in.amount() : 0);
     }
 }

@@ -19,7 +19,7 @@ import org.tamberlane.books.state.Timeline;
  * @param used all that was bid
  * @param resolved the part of that which had a win or a final loss
  * @param lapsed the part of that which had no notice within its window
- * @param slowWins of this day and earlier ones
+ * @param savingFor the least that a large bid is waiting for
  * @param bid what one bid reserves
  */
 public record DayMoney(
@@ -38,7 +38,8 @@ public record DayMoney(
         long resolved,
         long lapsed,
         long wins,
-        long slowWins,
+        AwaitedWins awaited,
+        long savingFor,
         long bid,
         long winWindowMillis) {
     /** Three times as long as a typical notice takes. */
@@ -70,7 +71,8 @@ public record DayMoney(
                 unwrapped(day.resolvedNanoUsd()),
                 unwrapped(day.lapsedNanoUsd()),
                 day.wins(),
-                book.slowWins(),
+                AwaitedWins.of(book, timeline, awaiting),
+                book.isWanted() ? book.leastLargeWantNanoUsd() : 0,
                 Math.max(1, book.terms().bidNanoUsd()),
                 timeline.settings().winWindowMillis());
     }
@@ -78,6 +80,16 @@ public record DayMoney(
     /** The most that the day's wins can come to. Pacing counts that as spent, since a zero says nothing of the price. */
     long owed() {
         return charged + kept;
+    }
+
+    /** About what the day's wins had reserved. */
+    double won() {
+        return Math.max((double) owed(), Math.min((double) wins * (double) bid, (double) resolved));
+    }
+
+    /** The share of its bid that a win pays. */
+    double paidShare() {
+        return ((double) owed() + (double) bid) / (won() + (double) bid);
     }
 
     /** How long a lost bid holds its money. */

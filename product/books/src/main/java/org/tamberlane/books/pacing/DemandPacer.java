@@ -3,6 +3,7 @@ package org.tamberlane.books.pacing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.tamberlane.books.command.Allotment;
@@ -11,10 +12,12 @@ import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.table.RowSet;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -95,14 +98,16 @@ public final class DemandPacer implements Pacer {
                 throttles.hearDelay(book.number(), report.delaySeconds());
             }
             long unmet = report.wantedNanoUsd() - (account == null ? 0 : account.grantedNanoUsd());
-            if (unmet <= 0 || book == null || book.listing().generation() != report.generation()) {
+            boolean isMet = unmet <= 0 && report.large().isNone();
+            if (isMet || book == null || book.listing().generation() != report.generation()) {
                 continue;
             }
             Note note = watch(book, state.timeline().ledgerMillis());
-            if (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount) {
+            if (unmet <= 0 || (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount)) {
                 continue;
             }
-            long roomNanoUsd = roomNanoUsd(book, state);
+            long roomNanoUsd =
+                    Math.min(book.freeNanoUsd(book.today()), limit(book, state).roomNanoUsd());
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else if (account == null) {
@@ -141,11 +146,11 @@ public final class DemandPacer implements Pacer {
         return marks;
     }
 
-    /** How much more the campaign may lease now, by its budgets and its pacing. */
-    private long roomNanoUsd(CampaignBook book, ShardState state) {
+    /** What its pacing allows the campaign now. */
+    private Throttle.Limit limit(CampaignBook book, ShardState state) {
         Throttle.Limit limit = throttles.forGrant(book, state.timeline());
         standingBids.check(book, limit, state.timeline());
-        return Math.min(book.freeNanoUsd(book.today()), limit.roomNanoUsd());
+        return limit;
     }
 
     private void sweep(List<CampaignBook> books, long millis, long now) {
@@ -216,12 +221,15 @@ public final class DemandPacer implements Pacer {
     }
 
     private Need divide(CampaignBook book, Note note, ShardState state, List<Command> marks) {
-        long room = roomNanoUsd(book, state);
+        Throttle.Limit limit = limit(book, state);
         long free = book.freeNanoUsd(book.today());
+        long room = Math.min(free, limit.roomNanoUsd());
+        long largeRoom = Math.min(free, limit.largeRoomNanoUsd());
+        long large = book.leastLargeWantNanoUsd();
         long bid = book.terms().bidNanoUsd();
         boolean scarce = book.listing().scarce();
         boolean hasPlenty = free / Math.max(1, bid) > Standing.PAGE * fleet.holders();
-        if (room == 0 && hasPlenty && !scarce) {
+        if (room == 0 && hasPlenty && !scarce && (large == 0 || (large > largeRoom && large <= free))) {
             // Only its pacing holds it back, and has nothing to let out yet.
             return Need.LATER;
         }
@@ -231,12 +239,21 @@ public final class DemandPacer implements Pacer {
             urgent += unmetNanoUsd(account, true);
             standing += unmetNanoUsd(account, false);
         }
+        long needed = urgent > 0 && room >= bid ? bid : large <= largeRoom ? large : 0;
+        if (needed > book.freeYesterdayNanoUsd() && state.timeline().format() >= Format.FRESH_DAYS) {
+            // Only yesterday's budget is in the way, and a new generation is free of it.
+            marks.add(new Command.Recall(book.number(), book.listing().generation()));
+            return Need.SOON;
+        }
         share(book, true, urgent, room, room);
-        share(book, false, standing, room - urgent, room);
+        long forLarge = large == 0 ? 0 : shareWhole(book, largeRoom - Math.min(urgent, room), largeRoom);
+        share(book, false, standing, room - urgent - forLarge, room);
 
         long now = state.timeline().ledgerMillis();
         boolean budgetIsTheLimit = !hasPlenty || room >= free;
-        if (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit) {
+        // A large bid that all the unbid money could not pay for is no reason to call any back.
+        boolean isScattered = large > free && large <= free + book.leasedNanoUsd();
+        if (isScattered || (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit)) {
             note.lastShortageMillis = now;
             scarce = true;
         } else if (hasPlenty || now - note.lastShortageMillis >= SCARCE_MILLIS) {
@@ -251,7 +268,7 @@ public final class DemandPacer implements Pacer {
             return Need.MONEY;
         }
         // A spent budget gains nothing from more turns.
-        return urgent + standing > 0 && free >= bid ? Need.SOON : Need.ON_CHANGE;
+        return (urgent + standing > 0 && free >= bid) || (large > 0 && large <= free) ? Need.SOON : Need.ON_CHANGE;
     }
 
     /**
@@ -274,10 +291,34 @@ public final class DemandPacer implements Pacer {
                 position = next;
             }
             if (more > 0) {
-                sharesByLease
-                        .computeIfAbsent(account.lease().id(), id -> new Int2ObjectLinkedOpenHashMap<>())
-                        .put(book.number(), allotment(book, account.grantedNanoUsd() + more, roomNanoUsd));
+                allot(account, more, roomNanoUsd);
             }
+        }
+    }
+
+    /** Gives each large want at least its least amount or nothing, from a random one on. Returns how much that took. */
+    private long shareWhole(CampaignBook book, long amountNanoUsd, long roomNanoUsd) {
+        List<LedgerAccount> accounts = book.accounts();
+        Collections.rotate(accounts, random.nextInt(accounts.size()));
+        long left = amountNanoUsd;
+        for (LedgerAccount account : accounts) {
+            LargeWant want = account.unmetLargeWant();
+            if (!want.isNone() && want.leastNanoUsd() <= left) {
+                long more = Math.clamp(left / liveLeases, want.leastNanoUsd(), want.mostNanoUsd());
+                allot(account, more, roomNanoUsd);
+                left -= more;
+            }
+        }
+        return amountNanoUsd - left;
+    }
+
+    /** A share waits for its lease's next renewal. A smaller one must not replace that of a large want meanwhile. */
+    private void allot(LedgerAccount account, long moreNanoUsd, long roomNanoUsd) {
+        Allotment share = allotment(account.book(), account.grantedNanoUsd() + moreNanoUsd, roomNanoUsd);
+        var shares = sharesByLease.computeIfAbsent(account.lease().id(), id -> new Int2ObjectLinkedOpenHashMap<>());
+        Allotment other = shares.get(share.campaign());
+        if (other == null || account.unmetLargeWant().isNone() || share.grantedNanoUsd() - other.grantedNanoUsd() > 0) {
+            shares.put(share.campaign(), share);
         }
     }
 

@@ -27,7 +27,9 @@ final class FleetSize {
             BrokerLease lease = state.lease(id);
             return lease == null || lease.hasEnded();
         });
-        if (!state.leases().stream().allMatch(lease -> lease.hasEnded() || biddersByLease.containsKey(lease.id()))) {
+        if (state.leases().stream()
+                .anyMatch(
+                        lease -> lease.wasRenewed() && !lease.hasEnded() && !biddersByLease.containsKey(lease.id()))) {
             return;
         }
         long now = state.timeline().ledgerMillis();

@@ -131,7 +131,9 @@ public final class Plan {
         double holdMillis = money.holdMillis();
         double lateShare =
                 (holdMillis - hours.millisLeftAt(fromMillis)) / Math.clamp((double) biddingMillis, 1, holdMillis);
-        double lost = (double) money.awaiting() - rates.noticedShare() * (double) money.young();
+        double coming = Math.max(
+                rates.noticedShare() * (double) money.young(), money.awaited().slowNanoUsd());
+        double lost = (double) money.awaiting() - coming;
         long left = Math.min(money.budget(), money.total()) - planned - (long) (lost * Math.clamp(lateShare, 0, 1));
         return new Plan(
                 hours, new Basis(fromMillis, planned, left, money.total() - planned, rates, money.winWindowMillis()));

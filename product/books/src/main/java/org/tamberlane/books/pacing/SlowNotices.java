@@ -23,7 +23,7 @@ record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd
     static SlowNotices of(DayMoney money, BiddingHours hours, PlanMark mark) {
         double bid = (double) money.bid();
         double owed = (double) money.owed();
-        double won = Math.max(owed, Math.min((double) money.wins() * bid, (double) money.resolved()));
+        double won = money.won();
         // Final losses may come sooner than the wins, so only those count that would have lapsed by now.
         double biddingMillis = Math.max(money.holdMillis(), (double) mark.biddingMillisAt(money.wallMillis()));
         double losses = Math.max(0, (double) money.resolved() - won);
@@ -45,7 +45,7 @@ record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd
      * of its bids. Each prompt win divides it further meanwhile, unless its wins have often been slow.
      */
     private static double trust(DayMoney money, PlanMark mark) {
-        if (money.wins() <= PROMPT_WINS_PER_SLOW * money.slowWins()) {
+        if (money.wins() <= PROMPT_WINS_PER_SLOW * money.awaited().slowWins()) {
             return 1;
         }
         double lapsingMillis = Math.max(1, (double) mark.biddingMillisAt(money.wallMillis()) - money.holdMillis());

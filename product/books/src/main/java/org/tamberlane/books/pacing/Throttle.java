@@ -10,10 +10,9 @@ import org.tamberlane.escrow.message.Standing;
  *
  * <pre>leased + undecided &le; (planned + lead - charged) / weight</pre>
  *
- * <p>The weight is about the share of bid money that is charged, and {@link SlowNotices} bounds what a wrong one costs.
- * The plan takes too long to work out for every grant, so
- * a throttle is a straight piece of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it may
- * use floating point.
+ * <p>The weight is about the share of bid money that is charged, and {@link SlowNotices} and {@link AwaitedWins}
+ * bound what a wrong one costs. The plan takes too long to work out for every grant, so a throttle is a straight piece
+ * of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it may use floating point.
  */
 final class Throttle {
     /** The lead is this share of the money that is left, which pays for clumps of matches and for chance in the wins. */
@@ -45,6 +44,11 @@ final class Throttle {
     /** For so long before midnight, what is leased must also fit the next day's plan. */
     private static final long EVE_MILLIS = 30_000;
 
+    /** While no wins come, the young bids and the leased money are held to so much of the plan, and a few bids. */
+    private static final double SILENT_MILLIS = 1.5 * DayMoney.YOUNG_MILLIS;
+
+    private static final double SILENT_BIDS = 4;
+
     private static final double DAY_MILLIS = 86_400_000;
 
     private final BiddingHours hours;
@@ -69,7 +73,10 @@ final class Throttle {
         PlanMark from = last != null ? last : markAtOpening(money, hours);
         long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
         WinRates rates = WinRates.of(money, from);
-        long planned = Math.round(planned(from, money, rates));
+        long planned = Math.round(planned(from, money, rates) + drawnFromSavings(from, money, rates));
+        double left = saved(from, money) + from.plannedAt(money.wallMillis()) - (double) planned;
+        // A want may be gone for a moment only.
+        long saved = (long) Math.clamp(left, 0, Math.max((double) money.savingFor(), saved(from, money) / 2));
         // What is only leased must still be spent by the end, so it is spread with the rest.
         long spent = Math.min(planned, Math.round(expected(money, rates, from)));
         Plan plan = Plan.ofRest(money, hours, now, spent, rates, from.biddingMillisAt(now));
@@ -82,7 +89,7 @@ final class Throttle {
         lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
         double ahead = Math.max(ahead(from, now), (double) (money.owed() - planned));
         mark = new PlanMark(
-                now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis, delaySeconds);
+                now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis, delaySeconds, saved);
         untilMillis = now + millis;
 
         double openMillis = hours.millisLeftAt(money.openedMillis());
@@ -111,9 +118,10 @@ final class Throttle {
      * @param standingNanoUsd how much may stand ready, over the whole fleet
      * @param keepsPages a page may stand at each bidder, even if that is more
      * @param roomNanoUsd how much more may be leased now
+     * @param largeRoomNanoUsd the same for a large bid, with what the plan has saved up for it
      * @param recall what stands ready could take the campaign well past its lead
      */
-    record Limit(long standingNanoUsd, boolean keepsPages, long roomNanoUsd, boolean recall) {}
+    record Limit(long standingNanoUsd, boolean keepsPages, long roomNanoUsd, long largeRoomNanoUsd, boolean recall) {}
 
     /** @param holders how many bidders and brokers there are */
     Limit limit(DayMoney money, long holders) {
@@ -128,16 +136,27 @@ final class Throttle {
         double byPlan = Math.min(
                 (behind + permittedLead(now)) / weight(share) - rates.undecided(money),
                 (behind + mostAhead) / slow.chargedShare() - slow.openNanoUsd());
+        double slowShare = money.awaited().slowShare() * money.paidShare();
+        if (slowShare > 0) {
+            double unheard = (double) money.awaited().unheardNanoUsd();
+            byPlan = Math.min(byPlan, (behind + permittedLead(now)) / slowShare - unheard);
+        }
+        boolean isSilent = (double) money.awaited().silentNanoUsd() > lead;
+        double weight = isSilent ? 1 : weight(share);
+        if (isSilent) {
+            double trickle = SILENT_MILLIS * mark.perMilli() + SILENT_BIDS * (double) money.bid();
+            byPlan = Math.min(byPlan, trickle - (double) money.young());
+        }
 
         double openShare = Math.min(1, (double) (now - money.openedMillis()) / WinRates.LEARNING_MILLIS);
         double quietLevel = Math.max(
                 planned - unspent + lead / 2, atHalfSpeed + lead * openShare * (double) holders / HOLDERS_PER_LEAD);
-        boolean isQuiet = isLong && expected(money, rates, mark) <= quietLevel;
+        boolean isQuiet = isLong && !isSilent && expected(money, rates, mark) <= quietLevel;
         double pages = (double) money.bid() * Standing.PAGE * (double) holders;
         // Standing bids may wait until the next day, when a lead that was right for the end of this one is a rush.
         double lastingLead = money.midnightMillis() == Long.MAX_VALUE ? lead : Math.min(lead, openingLead(money));
         double standing = isQuiet ? 2 * lastingLead : 0;
-        double mostStanding = 2 * lastingLead / weight(share);
+        double mostStanding = 2 * lastingLead / weight;
         boolean isEve = now >= money.midnightMillis() - EVE_MILLIS;
         byPlan = isEve ? Math.min(byPlan, mostStanding) : byPlan;
         // The count of holders may be a fifth short, and one that meets a crowd must still be refilled.
@@ -145,13 +164,18 @@ final class Throttle {
 
         double leased = (double) money.leased();
         double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
+        // The savings have paid for what the campaign is ahead, and can't pay twice.
+        double largeRoom = byPlan - leased + saved(mark, money) - (permittedLead(now) - lead) / weight;
         // Each grant costs the log the same whatever its size, so money is let out in lumps.
-        double lump = Math.min(LEAD_MILLIS * mark.perMilli(), isEve ? lastingLead : lead) / 4 / weight(share);
+        double lump = Math.min(LEAD_MILLIS * mark.perMilli(), isEve ? lastingLead : lead) / 4 / weight;
         return new Limit(
                 (long) Math.max(Math.min(byPlan, mostStanding), standing),
                 isQuiet,
                 room < lump ? 0 : (long) room,
-                (isLong || isEve) && share * (leased - most) > 2 * (isEve ? lastingLead : lead));
+                (long) Math.max(0, Math.max(room, isEve || isSilent ? 0 : largeRoom)),
+                (isLong || isEve)
+                        && (isSilent ? 1 : share) * (leased - most - (isEve ? 0 : saved(mark, money)))
+                                > 2 * (isEve ? lastingLead : lead));
     }
 
     /** About the lead with which the next day starts. */
@@ -168,7 +192,9 @@ final class Throttle {
     }
 
     private double ifSlow(DayMoney money, PlanMark from) {
-        return (double) money.owed() + SlowNotices.of(money, hours, from).excessNanoUsd();
+        double unheard = money.paidShare() * money.awaited().slowNanoUsd();
+        return (double) money.owed()
+                + Math.max(unheard, SlowNotices.of(money, hours, from).excessNanoUsd());
     }
 
     /** What each dollar that is out counts for against the plan. A large overshoot shows that the rates are wrong. */
@@ -198,6 +224,23 @@ final class Throttle {
      * used, or what waits at idle bidders would starve the busy ones.
      */
     private double planned(PlanMark mark, DayMoney money, WinRates rates) {
+        return Math.min(mark.plannedAt(money.wallMillis()), used(mark, money, rates));
+    }
+
+    /** What is used well beyond the lead went to a large bid. Less could be standing money. */
+    private double drawnFromSavings(PlanMark from, DayMoney money, WinRates rates) {
+        double left = (double) (Math.min(money.budget(), money.total()) - money.owed());
+        double lastLead = LEAD_SHARE * left + LEAD_MILLIS * from.perMilli();
+        double beyond = used(from, money, rates) - from.plannedAt(money.wallMillis()) - lastLead;
+        return beyond > 2 * lastLead ? Math.min(beyond, saved(from, money)) : 0;
+    }
+
+    /** What was saved under an earlier plan gives a new one no head start. */
+    private static double saved(PlanMark mark, DayMoney money) {
+        return mark.wallMillis() < money.openedMillis() ? 0 : (double) mark.savedNanoUsd();
+    }
+
+    private double used(PlanMark mark, DayMoney money, WinRates rates) {
         double expected = rates.expectedNanoUsd(money);
         long biddingMillis = mark.biddingMillisAt(money.wallMillis());
         if (mark.firstBidMillis() > 0 && biddingMillis < WinRates.LEARNING_MILLIS && rates.noticedShare() < 1) {
@@ -207,7 +250,7 @@ final class Throttle {
         expected = Math.max(expected, ifSlow(money, mark));
         // What was leased for an earlier plan gives a new one no head start.
         double leased = mark.wallMillis() < money.openedMillis() ? 0 : (double) money.leased();
-        return Math.min(mark.plannedAt(money.wallMillis()), expected + rates.chargedShare() * leased);
+        return expected + rates.chargedShare() * leased;
     }
 
     /** For a day that has no mark: the plan from its opening, at its mean speed since. */

@@ -16,7 +16,8 @@ import org.tamberlane.escrow.wire.Format;
 
 /** Says how much each campaign may lease now, by its pacing, and has the books mark each plan. */
 final class Throttles {
-    private static final Throttle.Limit UNPACED = new Throttle.Limit(Long.MAX_VALUE, true, Long.MAX_VALUE, false);
+    private static final Throttle.Limit UNPACED =
+            new Throttle.Limit(Long.MAX_VALUE, true, Long.MAX_VALUE, Long.MAX_VALUE, false);
 
     /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
     private record Latest(

@@ -20,7 +20,9 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
     static WinRates of(DayMoney money, PlanMark mark) {
         double noticed = (double) money.resolved() + (double) money.bid();
         double lost = Math.max(0, (double) money.used() - (double) money.resolved() - 1.25 * (double) money.young());
-        double noticedShare = Math.max(noticed / (noticed + lost), doubt(mark.biddingMillisAt(money.wallMillis())));
+        double slow = Math.min(lost, money.awaited().slowNanoUsd());
+        double noticedShare =
+                Math.max((noticed + slow) / (noticed + lost), doubt(mark.biddingMillisAt(money.wallMillis())));
         double priceShare = Math.min(1, ((double) money.owed() + (double) money.bid()) / noticed);
         // By Little's law. Late reports swell the young money, so the wait is capped at a typical notice's.
         double waitMillis = noticedShare * priceShare * (double) money.young() / Math.max(1, mark.perMilli());

@@ -1,9 +1,11 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
@@ -51,8 +53,9 @@ final class Accounts {
     private static final int COUNTED_AS_WANTING = 2;
     private static final int RECALLED = 4;
     private static final int DELETED = 8;
-    static final int GRANT_UNACKNOWLEDGED = 16;
-    static final int GRANT_UNSENT = 32;
+    private static final int WANTS_LARGE = 16;
+    static final int GRANT_UNACKNOWLEDGED = 32;
+    static final int GRANT_UNSENT = 64;
 
     /** So many accounts fit in the cache when they are loaded together. */
     static final int MOST_LOADED = 64;
@@ -64,6 +67,9 @@ final class Accounts {
     final OpenPeriods periods = new OpenPeriods(rows);
     final Sums sums;
     private @Nullable BrokerLease[] leases = {};
+
+    /** Of the few accounts that have one. */
+    private final Int2ObjectOpenHashMap<LargeWant> largeWants = new Int2ObjectOpenHashMap<>();
 
     /** Keeps the compiler from dropping the reads of {@link #load}. */
     @SuppressWarnings("UnusedVariable")
@@ -173,6 +179,15 @@ final class Accounts {
         return Math.max(0, Math.min(unmet, MOST_UNSPENT_NANO_USD - unspentNanoUsd(account)));
     }
 
+    /** As it was last reported. */
+    LargeWant largeWant(int account) {
+        return has(account, WANTS_LARGE) ? largeWants.get(account) : LargeWant.NONE;
+    }
+
+    LargeWant unmetLargeWant(int account) {
+        return largeWant(account).beyond(unspentNanoUsd(account));
+    }
+
     /** The part of the held money that is not known to have been bid. */
     long leasedNanoUsd(int account) {
         return Math.min(rows.get(account, HELD), unspentNanoUsd(account));
@@ -239,6 +254,7 @@ final class Accounts {
     long note(int account, Report report, long newlyUsedNanoUsd) {
         beforeChange(account);
         mark(account, URGENT, report.urgent());
+        setLargeWant(account, report.large());
         long newlyForfeited = Math.clamp(report.forfeitedNanoUsd() - rows.get(account, FORFEITED), 0, newlyUsedNanoUsd);
         rows.set(account, FORFEITED, report.forfeitedNanoUsd());
         sums.rows.add(countedOn(account), Sums.USED, -newlyForfeited);
@@ -338,7 +354,8 @@ final class Accounts {
                 0,
                 rows.get(account, FORFEITED),
                 0,
-                0);
+                0,
+                largeWant(account));
         out.record(report, Parts::writeReport).number(rows.getInt(account, EPOCH_DAY));
         out.number(lease(account).id()).number(rows.get(account, GRANTED));
         out.number(rows.get(account, UNRESOLVED_IN_CLOSED_PERIODS)).number(rows.get(account, RESOLVED));
@@ -357,6 +374,7 @@ final class Accounts {
         rows.set(account, WANTED, report.wantedNanoUsd());
         rows.set(account, FORFEITED, report.forfeitedNanoUsd());
         mark(account, URGENT, report.urgent());
+        setLargeWant(account, report.large());
         rows.set(account, GRANTED, in.number());
         rows.set(account, UNRESOLVED_IN_CLOSED_PERIODS, in.number());
         rows.set(account, RESOLVED, in.number());
@@ -371,8 +389,18 @@ final class Accounts {
     void discard(int account) {
         lease(account).remove(account);
         periods.clear(account);
+        setLargeWant(account, LargeWant.NONE);
         mark(account, DELETED, true);
         freeIfUnused(account);
+    }
+
+    private void setLargeWant(int account, LargeWant want) {
+        if (!want.isNone()) {
+            largeWants.put(account, want);
+        } else if (has(account, WANTS_LARGE)) {
+            largeWants.remove(account);
+        }
+        mark(account, WANTS_LARGE, !want.isNone());
     }
 
     private void beforeChange(int account) {
@@ -415,7 +443,8 @@ final class Accounts {
     private void count(int account) {
         boolean current = isCurrent(account);
         long leased = current ? leasedNanoUsd(account) : 0;
-        int wanting = current && unmetNanoUsd(account) > 0 ? COUNTED_AS_WANTING : 0;
+        boolean isShort = unmetNanoUsd(account) > 0 || !unmetLargeWant(account).isNone();
+        int wanting = current && isShort ? COUNTED_AS_WANTING : 0;
         int flags = rows.getInt(account, FLAGS);
         int campaign = rows.getInt(account, CAMPAIGN_SUMS);
         sums.rows.add(campaign, Sums.LEASED, leased - rows.get(account, COUNTED_AS_LEASED));

@@ -74,6 +74,11 @@ public final class BrokerLease {
         return renewal.hasKey(key);
     }
 
+    /** A broker repeats its request for a lease until it has an answer, and never uses the others that this opens. */
+    public boolean wasRenewed() {
+        return sequence > 0;
+    }
+
     public boolean hasEnded() {
         return ended;
     }

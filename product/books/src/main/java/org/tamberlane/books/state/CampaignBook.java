@@ -18,6 +18,7 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Parts;
@@ -28,9 +29,6 @@ import org.tamberlane.escrow.wire.WireWriter;
 public final class CampaignBook extends Page {
     /** The largest budget. Lifetime charges above three of these are carried out of the sum that budgets are held to. */
     private static final long CARRY_NANO_USD = 1_000_000_000_000_000_000L;
-
-    /** Five times as long as a typical notice takes. */
-    private static final long SLOW_WIN_MILLIS = 12_500;
 
     private final Timeline timeline;
 
@@ -66,7 +64,7 @@ public final class CampaignBook extends Page {
 
     private long lifetimeCarries;
 
-    private long slowWins;
+    private final WinTimes winTimes = new WinTimes();
 
     /** Of the days that have moved to the history since write-offs began to count. */
     private long finalLateWriteOffsNanoUsd;
@@ -185,15 +183,12 @@ public final class CampaignBook extends Page {
         return sum;
     }
 
-    /** How many wins this replica has seen come long after their bids. It only advises the pacer, and is in no snapshot. */
-    public long slowWins() {
-        return slowWins;
+    public WinTimes winTimes() {
+        return winTimes;
     }
 
     void noteWin(long stampMillis) {
-        if (timeline.ledgerMillis() - stampMillis > SLOW_WIN_MILLIS) {
-            slowWins++;
-        }
+        winTimes.note(this, stampMillis, timeline.ledgerMillis());
     }
 
     /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */
@@ -210,6 +205,16 @@ public final class CampaignBook extends Page {
     /** Whether a current account wants more than it was granted. */
     public boolean isWanted() {
         return sums.rows.get(row, Sums.WANTING_ACCOUNTS) > 0;
+    }
+
+    /** The least that would let a broker meet a large want, or zero if none waits. */
+    public long leastLargeWantNanoUsd() {
+        LargeWant all = LargeWant.NONE;
+        for (int i = 0; i < accounts.size(); i++) {
+            LargeWant want = table.unmetLargeWant(accounts.getInt(i));
+            all = !want.isNone() && table.isCurrent(accounts.getInt(i)) ? all.and(want) : all;
+        }
+        return all.leastNanoUsd();
     }
 
     public BigInteger exactLifetimeChargedNanoUsd() {
@@ -284,6 +289,19 @@ public final class CampaignBook extends Page {
     /** The day that an account's totals are counted on, for the pacer. Tomorrow's accounts count on today. */
     public Day countedOn(Day ofAccount) {
         return ofAccount.earlier() != null && ofAccount.equals(days.tomorrow()) ? today() : ofAccount;
+    }
+
+    /** The most that yesterday lets it grant, which is any amount but for the first seconds of a day. */
+    public long freeYesterdayNanoUsd() {
+        return freeEarlierNanoUsd(today());
+    }
+
+    /** Must go with a recall. The new generation's money can't be bid on the day before, so it needs no room there. */
+    void leaveYesterday() {
+        Day earlier = today().earlier();
+        if (earlier != null && takesBids(earlier)) {
+            recalledDay = earlier.epochDay();
+        }
     }
 
     /** What the day before leaves for a grant to an account of this day. Money that can be bid on either needs room in both. */

@@ -272,6 +272,9 @@ final class CampaignTable {
         if (book != null && book.listing.generation() == recall.generation()) {
             calendar.visitIfDue(book.number());
             book.beforeChange();
+            if (timeline.format() >= Format.FRESH_DAYS) {
+                book.leaveYesterday();
+            }
             relist(book, true);
         }
     }

@@ -185,6 +185,7 @@ final class Leases {
         if (used > 0
                 || returned > 0
                 || report.wantedNanoUsd() != accounts.rows.get(account, Accounts.WANTED)
+                || !report.large().equals(accounts.largeWant(account))
                 || report.urgent() != accounts.has(account, Accounts.URGENT)) {
             long forfeited = accounts.note(account, report, used);
             long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
@@ -232,7 +233,9 @@ final class Leases {
         if (timeline.restoreWait.holdsBack(allotment.campaign())) {
             return;
         }
-        long asked = Math.min(allotment.grantedNanoUsd() - granted, accounts.unmetNanoUsd(account));
+        long unmet = Math.max(
+                accounts.unmetNanoUsd(account), accounts.unmetLargeWant(account).mostNanoUsd());
+        long asked = Math.min(allotment.grantedNanoUsd() - granted, unmet);
         long room = accounts.roomNanoUsd(account, allotment.ceilingNanoUsd());
         long more = asked <= room
                 ? asked

@@ -1,5 +1,7 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.escrow.message.LargeWant;
+
 /** One account, for readers. It is valid until the books next change. */
 public final class LedgerAccount {
     private final Accounts accounts;
@@ -50,6 +52,11 @@ public final class LedgerAccount {
     /** Wanted, and not yet granted. */
     public long unmetNanoUsd() {
         return accounts.unmetNanoUsd(row);
+    }
+
+    /** The same for large bids, which is none unless it can be granted money. */
+    public LargeWant unmetLargeWant() {
+        return isCurrent() ? accounts.unmetLargeWant(row) : LargeWant.NONE;
     }
 
     /** Whether requests are waiting for what is wanted. */

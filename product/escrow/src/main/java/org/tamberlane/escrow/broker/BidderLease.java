@@ -5,11 +5,13 @@ import static org.tamberlane.escrow.lease.Totals.RETURNED;
 import static org.tamberlane.escrow.lease.Totals.USED;
 import static org.tamberlane.escrow.lease.Totals.WANTED;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.lease.Unacknowledged;
 import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Report;
@@ -41,6 +43,8 @@ final class BidderLease {
     private final Rows rows = new Rows(Totals.WIDTH);
     private final RowSet urgentWants = new RowSet();
     private final RowSet otherWants = new RowSet();
+    private final RowSet largeRows = new RowSet();
+    private final Int2ObjectOpenHashMap<LargeWant> largeWants = new Int2ObjectOpenHashMap<>();
     private final Unacknowledged grants = new Unacknowledged();
     private long sequence;
     private long renewedNanos;
@@ -112,6 +116,7 @@ final class BidderLease {
             wantMoreStanding();
         }
         serve(urgentWants, true, Reply.MOST_GRANTS);
+        serveLarge();
         hasWantsLeftOver = serve(otherWants, false, hasTime ? Reply.MOST_GRANTS : grants.size() + FEW_GRANTS);
         bulk.count(grants.size());
         return true;
@@ -141,6 +146,12 @@ final class BidderLease {
         rows.clear(row);
         urgentWants.remove(row);
         otherWants.remove(row);
+        setLargeWant(row, LargeWant.NONE);
+    }
+
+    /** How much more it wants from a pool for large bids. */
+    LargeWant largeWant(int row) {
+        return largeRows.contains(row) ? largeWants.get(row).beyond(account(row).unspentNanoUsd()) : LargeWant.NONE;
     }
 
     /** Ends the lease without the bidder's word, so all that it still had counts as used. Returns the rows visited. */
@@ -165,6 +176,7 @@ final class BidderLease {
         account.add(RETURNED, returned);
         account.set(WANTED, report.wantedNanoUsd() + (pool.row < standingRows ? pool.standingNanoUsd() : 0));
         pool.takeBack(returned);
+        setLargeWant(pool.row, report.large());
         if (used > 0) {
             pool.hearDelay(report.delaySeconds());
             pools.use(pool, used, Math.min(report.usedStampMillis(), newestStampMillis), nowNanos);
@@ -196,8 +208,30 @@ final class BidderLease {
         return row != RowSet.NONE;
     }
 
+    private void serveLarge() {
+        RowSet lenders = pools.largeLenders;
+        int row = largeRows.nextAlsoIn(lenders, 0);
+        for (; row != RowSet.NONE && grants.size() < Reply.MOST_GRANTS; row = largeRows.nextAlsoIn(lenders, row + 1)) {
+            Pool pool = pools.accounts.at(row);
+            deposit(pool, account(row), pool.lendWhole(largeWant(row)), urgentWants.contains(row));
+        }
+    }
+
+    private void setLargeWant(int row, LargeWant want) {
+        if (!want.isNone()) {
+            largeRows.add(row);
+            largeWants.put(row, want);
+            pools.largelyWanted.add(row);
+        } else if (largeRows.remove(row)) {
+            largeWants.remove(row);
+        }
+    }
+
     private void grant(Pool pool, Totals account, boolean urgent) {
-        long more = account.unmetNanoUsd() == 0 ? 0 : pool.lend(account.unmetNanoUsd(), urgent);
+        deposit(pool, account, account.unmetNanoUsd() == 0 ? 0 : pool.lend(account.unmetNanoUsd(), urgent), urgent);
+    }
+
+    private void deposit(Pool pool, Totals account, long more, boolean urgent) {
         if (more > 0) {
             stopWaiting(pool, account);
             account.add(GRANTED, more);
@@ -212,7 +246,7 @@ final class BidderLease {
         for (int row = 0; row < count; row++) {
             Totals account = account(row);
             long rest = account.unspentNanoUsd();
-            if (rest > 0 || account.unmetNanoUsd() > 0) {
+            if (rest > 0 || account.unmetNanoUsd() > 0 || largeRows.contains(row)) {
                 Pool pool = pools.accounts.at(row);
                 stopWaiting(pool, account);
                 if (restIsUsed && rest > 0) {

@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.lease;
 
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.table.Rows;
 
@@ -13,7 +14,9 @@ public class HeldAccount extends Totals {
 
     static final int REPORTED_USED = FORFEITED + 1;
     static final int STANDING_BIDS = REPORTED_USED + 1;
-    private static final int FLAGS = STANDING_BIDS + 1;
+    private static final int LEAST_LARGE = STANDING_BIDS + 1;
+    private static final int MOST_LARGE = LEAST_LARGE + 1;
+    private static final int FLAGS = MOST_LARGE + 1;
 
     // Bidding threads use these, so they lie next to a slice's own.
 
@@ -74,6 +77,19 @@ public class HeldAccount extends Totals {
         return get(USED) - get(REPORTED_USED);
     }
 
+    /** Says whether the grantor must be told. A small change is passed over, unless every bid's worth counts. */
+    public final boolean wantLarge(LargeWant want) {
+        boolean isStale = is(SCARCE) || unspentNanoUsd() >= get(LEAST_LARGE);
+        long small = isStale ? 0 : get(LEAST_LARGE) / 8;
+        boolean isNews = Math.abs(want.leastNanoUsd() - get(LEAST_LARGE)) > small
+                || Math.abs(want.mostNanoUsd() - get(MOST_LARGE)) > small;
+        if (isNews) {
+            set(LEAST_LARGE, want.leastNanoUsd());
+            set(MOST_LARGE, want.mostNanoUsd());
+        }
+        return isNews;
+    }
+
     /** The part of its want that the grantor adds by itself. */
     protected long unspokenNanoUsd() {
         return 0;
@@ -96,7 +112,8 @@ public class HeldAccount extends Totals {
                 get(USED_STAMP),
                 get(FORFEITED),
                 (int) Math.max(0, get(DELAY_SECONDS)),
-                forfeitAgeMillis());
+                forfeitAgeMillis(),
+                is(RECALLED) ? LargeWant.NONE : LargeWant.of(get(LEAST_LARGE), get(MOST_LARGE)));
     }
 
     static long key(int campaign, int generation) {

@@ -20,7 +20,7 @@ public class Totals {
     public static final int WIDTH = 4;
 
     /** More than a working holder ever has and wants together, and less than half of a {@code long}. */
-    private static final long MOST_UNSPENT_NANO_USD = 4_000_000_000_000_000_000L;
+    public static final long MOST_UNSPENT_NANO_USD = 4_000_000_000_000_000_000L;
 
     public final int row;
     protected final long[] page;

@@ -21,12 +21,13 @@ public record Report(
         long usedStampMillis,
         long forfeitedNanoUsd,
         int delaySeconds,
-        long forfeitAgeMillis) {
+        long forfeitAgeMillis,
+        LargeWant large) {
     public Report {
         forfeitAgeMillis = forfeitedNanoUsd == 0 ? 0 : forfeitAgeMillis;
     }
 
-    /** With nothing forfeited, and no delay. */
+    /** With nothing forfeited, no delay and no large want. */
     public Report(
             int campaign,
             int generation,
@@ -35,6 +36,17 @@ public record Report(
             long wantedNanoUsd,
             boolean urgent,
             long usedStampMillis) {
-        this(campaign, generation, usedNanoUsd, returnedNanoUsd, wantedNanoUsd, urgent, usedStampMillis, 0, 0, 0);
+        this(
+                campaign,
+                generation,
+                usedNanoUsd,
+                returnedNanoUsd,
+                wantedNanoUsd,
+                urgent,
+                usedStampMillis,
+                0,
+                0,
+                0,
+                LargeWant.NONE);
     }
 }

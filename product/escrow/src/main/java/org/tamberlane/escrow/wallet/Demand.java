@@ -6,7 +6,9 @@ import static org.tamberlane.escrow.lease.HeldAccount.URGENT;
 
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.RecentUse;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.table.Rows;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a bidder has seen of one campaign's demand, whatever its leases and generations, and so how much a slice should
@@ -61,10 +63,8 @@ final class Demand {
     private static final int IDLE_GAPS = 3;
     private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
 
-    /** An impression may be worth many bids. Room is kept for one of up to this many, for a while. */
-    private static final int LARGEST_BIDS = 1_000;
-
-    private static final long LARGE_MEMORY_NANOS = 600_000 * Terms.NANOS_PER_MILLI;
+    /** Until a shard takes large wants, room for an impression of up to this many bids is saved up in pieces. */
+    private static final int LARGEST_SAVED_BIDS = 1_000;
 
     // Columns
     private static final int RECENT = 0;
@@ -79,20 +79,21 @@ final class Demand {
 
     private static final int QUIET_SINCE = UNPAID_UNTIL + 1;
     private static final int USUAL_GAP = QUIET_SINCE + 1;
-    private static final int LARGE_BID = USUAL_GAP + 1;
-    private static final int LARGE_MISSED = LARGE_BID + 1;
-    private static final int WIDTH = LARGE_MISSED + 1;
+    private static final int LARGE = USUAL_GAP + 1;
+    private static final int WIDTH = LARGE + LargeDemand.WIDTH;
 
     private final Slice slice;
     private final long[] page;
     private final int start;
     private final long nowNanos;
+    private final LargeDemand large;
 
     private Demand(Slice slice, long[] page, int start, long nowNanos) {
         this.slice = slice;
         this.page = page;
         this.start = start;
         this.nowNanos = nowNanos;
+        this.large = new LargeDemand(page, start + LARGE, nowNanos);
     }
 
     void onOpened() {
@@ -113,16 +114,19 @@ final class Demand {
         }
     }
 
-    /** Sets what the slice wants, and gives back any surplus. */
-    void resize(long newlyUsedNanoUsd) {
+    /** Sets what the slice wants, and gives back any surplus. Says whether its large want has changed. */
+    boolean resize(long newlyUsedNanoUsd, int format) {
         long bid = slice.get(BID);
-        observe(newlyUsedNanoUsd);
-        long inUse = Math.max(bid, get(LARGE_BID)) + flowNanoUsd();
+        boolean asksWhole = format >= Format.LARGE_WANTS;
+        observe(newlyUsedNanoUsd, asksWhole && slice.is(SCARCE));
+        boolean savesUp = !asksWhole && large.largestNanoUsd() <= LARGEST_SAVED_BIDS * bid;
+        long forLarge = savesUp ? large.largestNanoUsd() : large.keptNanoUsd();
+        long inUse = Math.max(bid, forLarge) + flowNanoUsd();
         long standing = Math.max(slice.standingBids(), get(PAGE_BIDS)) * bid;
         long target = inUse + standing - bid;
         long most = target + inUse;
         if (holdsScarceMoney() && nowNanos - get(QUIET_SINCE) > LEAST_IDLE_NANOS + IDLE_GAPS * get(USUAL_GAP)) {
-            slice.giveBack(Long.MAX_VALUE);
+            slice.giveBack(slice.unspentNanoUsd() - large.keptNanoUsd());
             slice.countMisses(missesToCount());
             set(MATCHED, 0);
         } else if (slice.unspentNanoUsd() > most) {
@@ -137,21 +141,28 @@ final class Demand {
         }
         if (slice.unmetNanoUsd() > 0) {
             // One match says little of where the next will be, so it is no reason to call money back from elsewhere.
-            boolean expectsMore = get(REPEATED) != 0 || get(LARGE_BID) > 0 || slice.is(SCARCE);
+            boolean expectsMore = get(REPEATED) != 0 || forLarge > 0 || slice.is(SCARCE);
             boolean isLow = slice.availableNanoUsd() < Math.max(inUse, get(PAGE_BIDS) * bid);
             slice.mark(URGENT, get(MATCHED) != 0 && expectsMore && isLow);
         }
+        if (asksWhole && large.isDueToCount() && !slice.isCountingMisses()) {
+            slice.countMisses(1);
+        }
+        return slice.wantLarge(asksWhole ? large.want(flowNanoUsd()) : LargeWant.NONE);
     }
 
     /** Whether time alone could change what the slice should hold. */
     boolean mayChange() {
         return holdsScarceMoney()
+                || large.largestNanoUsd() > 0
                 || slice.unspentNanoUsd() + slice.unmetNanoUsd() > slice.standingNanoUsd() + slice.get(BID);
     }
 
-    private void observe(long newlyUsedNanoUsd) {
+    /** @param onlyOrdinary a large miss must draw no pieces of money, which would be stranded here */
+    private void observe(long newlyUsedNanoUsd, boolean onlyOrdinary) {
         long bid = Math.max(1, slice.get(BID));
-        long misses = slice.collectMisses();
+        long largeMisses = slice.collect(Slice.LARGE_MISSES);
+        long misses = Math.max(0, slice.collectMisses() - (onlyOrdinary ? largeMisses : 0));
         long missed = misses == 0 ? 0 : Math.min(misses, RecentUse.MOST_NANO_USD / bid) * bid;
         long seen = Math.min(newlyUsedNanoUsd, RecentUse.MOST_NANO_USD) + missed;
         if (nowNanos - get(QUIET_SINCE) > SESSION_NANOS) {
@@ -172,13 +183,7 @@ final class Demand {
         } else if (misses > 0 && nowNanos > get(UNPAID_UNTIL)) {
             slice.countMisses(0);
         }
-        long largeMiss = slice.collectLargeMiss();
-        if (largeMiss > 0 && largeMiss <= LARGEST_BIDS * bid) {
-            set(LARGE_BID, Math.max(get(LARGE_BID), largeMiss));
-            set(LARGE_MISSED, nowNanos);
-        } else if (nowNanos - get(LARGE_MISSED) > LARGE_MEMORY_NANOS) {
-            set(LARGE_BID, 0);
-        }
+        large.observe(slice, get(MATCHED) != 0 ? get(USUAL_GAP) : Long.MAX_VALUE);
     }
 
     private long flowNanoUsd() {

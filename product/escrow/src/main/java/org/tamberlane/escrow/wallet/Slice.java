@@ -23,9 +23,14 @@ final class Slice extends HeldAccount {
     // Counted without synchronisation, as an estimate will do
     static final int MISSES = DAYS + 1;
     static final int MISSES_TO_COUNT = MISSES + 1;
-    static final int LARGE_MISS = MISSES_TO_COUNT + 1;
 
-    private static final int MISSES_COLLECTED = LARGE_MISS + 1;
+    /** The misses that were above one ordinary bid, since the wallet last looked, and their least and largest amounts. */
+    static final int LARGE_MISSES = MISSES_TO_COUNT + 1;
+
+    static final int LEAST_MISS = LARGE_MISSES + 1;
+    static final int LARGEST_MISS = LEAST_MISS + 1;
+
+    private static final int MISSES_COLLECTED = LARGEST_MISS + 1;
 
     static final int SLICE_WIDTH = MISSES_COLLECTED + 1;
 
@@ -65,13 +70,13 @@ final class Slice extends HeldAccount {
         return Math.max(0, misses);
     }
 
-    /** The largest amount above one ordinary bid that was refused since the last call, or 0. */
-    long collectLargeMiss() {
-        long miss = get(LARGE_MISS);
-        if (miss > 0) {
-            set(LARGE_MISS, 0);
+    /** Takes one of the columns about large misses, and clears it. */
+    long collect(int column) {
+        long value = get(column);
+        if (value > 0) {
+            set(column, 0);
         }
-        return miss;
+        return value;
     }
 
     /** Brings the used total up to date, and returns by how much. */
@@ -87,7 +92,7 @@ final class Slice extends HeldAccount {
 
     /** Returns to the broker as much of this as no thread has reserved. */
     void giveBack(long nanoUsd) {
-        for (long available = availableNanoUsd(); available > 0; available = availableNanoUsd()) {
+        for (long available = availableNanoUsd(); available > 0 && nanoUsd > 0; available = availableNanoUsd()) {
             long taken = Math.min(nanoUsd, available);
             if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - taken)) {
                 add(RETURNED, taken);

@@ -6,7 +6,9 @@ import static org.tamberlane.escrow.lease.HeldAccount.KEY;
 import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
 import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
-import static org.tamberlane.escrow.wallet.Slice.LARGE_MISS;
+import static org.tamberlane.escrow.wallet.Slice.LARGEST_MISS;
+import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
+import static org.tamberlane.escrow.wallet.Slice.LEAST_MISS;
 import static org.tamberlane.escrow.wallet.Slice.MISSES;
 import static org.tamberlane.escrow.wallet.Slice.REVISION;
 
@@ -56,8 +58,11 @@ final class Slices {
                 return Permit.REFUSED;
             }
         }
-        if (nanoUsd > page[start + BID] && nanoUsd > page[start + LARGE_MISS]) {
-            page[start + LARGE_MISS] = nanoUsd;
+        if (nanoUsd > page[start + BID]) {
+            long least = page[start + LEAST_MISS];
+            page[start + LEAST_MISS] = least == 0 ? nanoUsd : Math.min(least, nanoUsd);
+            page[start + LARGEST_MISS] = Math.max(page[start + LARGEST_MISS], nanoUsd);
+            page[start + LARGE_MISSES]++;
         }
         page[start + MISSES]++;
         touch(row);

@@ -139,6 +139,9 @@ public final class Format {
     /** A day lets go of its share when its own bids' windows have passed, though older periods are still open. */
     public static final int OWN_SHARES = 6;
 
+    /** A report may want money for large bids, which is granted whole or not at all. */
+    public static final int LARGE_WANTS = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 

@@ -10,6 +10,7 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message.Claims;
@@ -38,6 +39,9 @@ public final class Parts {
         if (out.has(Format.DATED_FORFEITS)) {
             out.number(report.forfeitAgeMillis());
         }
+        if (out.has(Format.LARGE_WANTS) && !report.large().isNone()) {
+            writeLargeWant(out, report.large());
+        }
     }
 
     public static Report readReport(WireReader in) {
@@ -51,7 +55,16 @@ public final class Parts {
                 in.amount(),
                 in.more() ? in.number() : 0,
                 in.more() ? in.index() : 0,
-                in.more() ? in.amount() : 0);
+                in.more() ? in.amount() : 0,
+                in.more() ? readLargeWant(in) : LargeWant.NONE);
+    }
+
+    static void writeLargeWant(WireWriter out, LargeWant want) {
+        out.number(want.leastNanoUsd()).number(want.mostNanoUsd());
+    }
+
+    static LargeWant readLargeWant(WireReader in) {
+        return LargeWant.of(in.amount(), in.amount());
     }
 
     public static void writeGrant(WireWriter out, Grant grant) {

@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.wire;
 
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
 
 /** A renewal's reports, in about half the bytes of their records. An instance either writes or reads one run. */
@@ -12,12 +13,14 @@ final class ReportRun {
     /** It has used more than it wanted, beside its standing money. */
     private static final int OVERDRAWN = 8;
 
+    private static final int LARGE = 16;
+
     private final int flagBits;
     private final boolean datesForfeits;
     private long stampMillis;
 
     ReportRun(int format) {
-        flagBits = format >= Format.SHOWING_DELAYS ? 4 : 2;
+        flagBits = format >= Format.LARGE_WANTS ? 5 : format >= Format.SHOWING_DELAYS ? 4 : 2;
         datesForfeits = format >= Format.DATED_FORFEITS;
     }
 
@@ -26,7 +29,8 @@ final class ReportRun {
         int flags = (wantedNanoUsd < 0 ? OVERDRAWN : 0)
                 | (report.urgent() ? URGENT : 0)
                 | (report.forfeitedNanoUsd() != 0 ? FORFEITS : 0)
-                | (report.delaySeconds() > 0 ? DELAY : 0);
+                | (report.delaySeconds() > 0 ? DELAY : 0)
+                | (report.large().isNone() ? 0 : LARGE);
         flags &= (1 << flagBits) - 1;
         out.number(report.campaign()).number(((long) report.generation() << flagBits) | flags);
         out.money(report.usedNanoUsd()).money(report.returnedNanoUsd());
@@ -41,6 +45,9 @@ final class ReportRun {
         }
         if ((flags & FORFEITS) != 0 && datesForfeits) {
             out.number(report.forfeitAgeMillis());
+        }
+        if ((flags & LARGE) != 0) {
+            Parts.writeLargeWant(out, report.large());
         }
     }
 
@@ -62,6 +69,7 @@ final class ReportRun {
                 stampMillis,
                 (flags & FORFEITS) != 0 ? in.money() : 0,
                 (flags & DELAY) != 0 ? in.index() : 0,
-                (flags & FORFEITS) != 0 && datesForfeits ? in.amount() : 0);
+                (flags & FORFEITS) != 0 && datesForfeits ? in.amount() : 0,
+                (flags & LARGE) != 0 ? Parts.readLargeWant(in) : LargeWant.NONE);
     }
 }

@@ -17,6 +17,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
@@ -130,7 +131,8 @@ class PackedMessagesTest {
         for (Report report : drawMany(Report.class, random)) {
             // Totals wrap around.
             reports.add(report);
-            reports.add(new Report(1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0, 5));
+            reports.add(new Report(
+                    1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0, 5, LargeWant.NONE));
         }
         return List.of(
                 new Message.Notices(1, 2, drawMany(Notice.class, random)),
