@@ -36,6 +36,7 @@ A report has a second want, `LargeWant`, with the least amount that is of use an
 
 - Letting the plan itself rise by the waiting price let an ordinary rush take the savings: 9.4% of the budget in 10 s. They are now apart from the plan.
 - With 100 bidders a paced campaign never bid. Ordinary wants took a few bids from each whole price as it reached the broker, which gave the rest back as a surplus. A broker now keeps more than half of a price, unless money is scarce.
+- On real processes the last $5 of $50 stayed unspent, though the simulator spent it. Money that had just been gathered counted as plenty, which ended the scarcity, and standing bids took from it again.
 
 **Tests.** `LargeBidsTest`, of which 13 cases failed first for this bug's reason. They include the three things that the first attempt broke.
 

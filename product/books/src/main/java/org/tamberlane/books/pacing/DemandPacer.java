@@ -253,10 +253,12 @@ public final class DemandPacer implements Pacer {
         boolean budgetIsTheLimit = !hasPlenty || room >= free;
         // A large bid that all the unbid money could not pay for is no reason to call any back.
         boolean isScattered = large > free && large <= free + book.leasedNanoUsd();
+        // What has been gathered for one is no plenty, or standing bids would take from it again.
+        boolean isEased = (free - large) / Math.max(1, bid) > Standing.PAGE * fleet.holders();
         if (isScattered || (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit)) {
             note.lastShortageMillis = now;
             scarce = true;
-        } else if (hasPlenty || now - note.lastShortageMillis >= SCARCE_MILLIS) {
+        } else if (isEased || now - note.lastShortageMillis >= SCARCE_MILLIS) {
             scarce = false;
         }
         if (scarce != book.listing().scarce()) {
