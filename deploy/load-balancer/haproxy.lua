@@ -4,8 +4,12 @@
 -- HAProxy reads its clock once in each pass of its loop, so a pause inside a pass does not show. The kernel's uptime
 -- is the only other clock within reach. It moves in steps of 10 ms.
 
-local uptime = assert(io.open("/proc/uptime"))
-uptime:setvbuf("no")
+local uptime
+
+local function open_uptime()
+    uptime = io.open("/proc/uptime")
+    return uptime and uptime:setvbuf("no")
+end
 
 local function uptime_ms()
     uptime:seek("set")
@@ -21,10 +25,21 @@ end
 -- When the machine started, by the wall clock. A pause makes a measure too early, so the greatest of the last two
 -- spells counts.
 local SPELL_MS = 500
-local boot = pass_ms() - uptime_ms()
-local earlier_boot, spell_ends = boot, 0
+local boot, earlier_boot, spell_ends
+
+-- Only a worker runs tasks. A master process would keep the file open through every reload.
+core.register_task(function()
+    if open_uptime() then
+        boot, spell_ends = pass_ms() - uptime_ms(), 0
+    else
+        core.Alert("Can't open /proc/uptime, so a pause may let late bids through. Mount /proc in HAProxy's chroot.")
+    end
+end)
 
 local function now_ms(pass_began_ms)
+    if not boot then
+        return tonumber(pass_began_ms)
+    end
     local up = uptime_ms()
     if up >= spell_ends then
         earlier_boot, boot, spell_ends = boot, 0, up + SPELL_MS
@@ -86,11 +101,16 @@ local function size_of(target)
     return #target + 64
 end
 
+core.register_fetches("percent_full", function()
+    local info = core.get_info()
+    return 100 * info.CurrConns // info.Maxconn
+end)
+
 local Relay = { id = "relay", flags = 0 }
 Relay.__index = Relay
 
 function Relay:new()
-    local state = { targets = {}, asked = 0, answered = 0, bytes = 0, unfinished = {}, to_skip = 0, open_channels = 0 }
+    local state = { targets = {}, asked = 0, answered = 0, bytes = 0, unfinished = {}, body_left = 0, open_channels = 0 }
     return setmetatable(state, Relay)
 end
 
@@ -142,35 +162,43 @@ function Relay:read_lines(bytes, note)
 end
 
 -- Bid requests may follow a notice, and a pause may come between the HTTP side and the relay. So this turns each
--- late bid into a no-bid, and takes the deadline off the others.
-function Relay:without_late_bids(txn, bytes)
-    local kept, from = {}, self.to_skip + 1
+-- late bid into a no-bid, and takes the deadline off the others. A bid's body is not searched, as a pause during
+-- that would come after the check.
+function Relay:read_answers(txn, bytes)
+    local kept, from = {}, 1
     while true do
+        local body = math.min(self.body_left, #bytes - from + 1)
+        kept[#kept + 1] = self.is_late and "" or bytes:sub(from, from + body - 1)
+        from, self.body_left = from + body, self.body_left - body
         local start, stop, head = bytes:find("(HTTP/1%.%d 200 %a*\r\n.-\r\n)\r\n", from)
+        self:read_lines(bytes:sub(from, stop), self.note_answer)
         if not start then
-            break
+            return table.concat(kept) .. bytes:sub(from)
         end
         kept[#kept + 1] = bytes:sub(from, start - 1)
         from = stop + 1
         local deadline = tonumber(head:match("\ntamberlane%-deadline: (%d+)"))
-        if deadline and deadline < now_ms(txn.f:date(0, "ms")) then
+        self.body_left = deadline and tonumber(head:match("\ncontent%-length: (%d+)")) or 0
+        self.is_late = deadline and deadline < now_ms(txn.f:date(0, "ms"))
+        if self.is_late then
             kept[#kept + 1] = "HTTP/1.1 204 No Content\r\n" .. (head:match("\n(connection: .-\n)") or "") .. "\r\n"
-            from = from + tonumber(head:match("\ncontent%-length: (%d+)"))
         else
             kept[#kept + 1] = head:gsub("tamberlane%-deadline: %d+\r\n", "") .. "\r\n"
         end
     end
-    self.to_skip = math.max(0, from - 1 - #bytes)
-    return table.concat(kept) .. bytes:sub(from)
 end
 
 function Relay:tcp_payload(txn, channel)
-    local bytes = channel:input() > 0 and channel:data() or ""
+    local size = channel:input()
+    if channel:is_resp() and size <= self.body_left and not self.is_late then
+        self.body_left = self.body_left - size
+        return
+    end
+    local bytes = size > 0 and channel:data() or ""
     if not channel:is_resp() then
         return self:read_lines(bytes, self.note_request)
     end
-    self:read_lines(bytes, self.note_answer)
-    local timely = self:without_late_bids(txn, bytes)
+    local timely = self:read_answers(txn, bytes)
     if timely ~= bytes then
         channel:set(timely)
     end

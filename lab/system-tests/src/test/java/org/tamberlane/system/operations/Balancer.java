@@ -115,6 +115,12 @@ final class Balancer implements AutoCloseable {
                 .waitFor();
     }
 
+    /** Begins HAProxy's soft stop, and waits until it has closed its port. */
+    void stopSoftly() throws Exception {
+        signal("USR1");
+        TestCluster.await(name + " to stop listening", Duration.ofSeconds(20), () -> !isListening(port));
+    }
+
     Socket connect() throws IOException {
         var socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(20_000);

@@ -80,6 +80,25 @@ class BalancerClocksTest {
         }
     }
 
+    /** A long body is read apart from its head, and the blank line then stays in the kernel. */
+    @ParameterizedTest
+    @CsvSource({"haproxy, 2", "nginx, 2", "nginx, 5000"})
+    void aBlankLineAfterABodyIsNoPipeline(String program, int length) throws Exception {
+        String request = "POST /bid/a?next HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s\r\n"
+                .formatted(length, "x".repeat(length));
+        try (Balancer balancer = start(program);
+                Socket exchange = balancer.connect()) {
+            send(exchange, request);
+            head(exchange);
+            long afterFirst = System.currentTimeMillis() + 50;
+            TestCluster.await("a later date", PATIENCE, () -> {
+                send(exchange, request);
+                head(exchange);
+                return standIn.stamps.getOrDefault("next", 0L) > afterFirst;
+            });
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"haproxy", "nginx"})
     void timeInTheAcceptQueueCounts(String program) throws Exception {

@@ -1,0 +1,106 @@
+package org.tamberlane.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.system.operations.StandIn.bidRequest;
+import static org.tamberlane.system.operations.StandIn.head;
+import static org.tamberlane.system.operations.StandIn.send;
+import static org.tamberlane.system.operations.StandIn.win;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.system.operations.Balancer.Bidder;
+import org.tamberlane.system.operations.Balancer.Front;
+
+/** A full or stopping HAProxy accepts no connection, not even from itself, and must serve those that it has. */
+@Execution(ExecutionMode.SAME_THREAD)
+class HaproxyLimitsTest {
+    private static final int MAXCONN = 20;
+
+    @TempDir
+    Path dir;
+
+    private final List<Socket> senders = new ArrayList<>();
+    private StandIn standIn;
+
+    @BeforeEach
+    void startStandIn() throws Exception {
+        assumeTrue(Balancer.areInstalled(), "needs haproxy, and nginx with Lua");
+        standIn = new StandIn();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (Socket sender : senders) {
+            sender.close();
+        }
+        if (standIn != null) {
+            standIn.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/readyz/ledger", "/readyz/ledger /readyz/notices"})
+    void aFullOnePassesWinsOn(String failingChecks) throws Exception {
+        try (Balancer balancer = start(failingChecks)) {
+            connect(balancer, MAXCONN);
+            Thread.sleep(200); // For it to accept them all.
+            assertEveryWinIsAnswered();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/readyz/ledger"})
+    void aStoppingOnePassesWinsOn(String failingChecks) throws Exception {
+        try (Balancer balancer = start(failingChecks)) {
+            connect(balancer, 3);
+            // Its one thread accepts in order, so an answer on a later connection shows that it has these.
+            try (Socket later = balancer.connect()) {
+                send(later, bidRequest("later"));
+                head(later);
+            }
+            balancer.stopSoftly();
+            assertEveryWinIsAnswered();
+        }
+    }
+
+    private void connect(Balancer balancer, int count) throws IOException {
+        for (int i = 0; i < count; i++) {
+            senders.add(balancer.connect());
+        }
+    }
+
+    private void assertEveryWinIsAnswered() throws IOException {
+        for (int i = 0; i < senders.size(); i++) {
+            send(senders.get(i), win(i));
+        }
+        for (Socket sender : senders) {
+            assertThat(head(sender)).startsWith("HTTP/1.1 204");
+            sender.close();
+        }
+        assertThat(standIn.wins).hasSameSizeAs(senders);
+    }
+
+    private Balancer start(String failingChecks) throws Exception {
+        standIn.failingChecks.addAll(List.of(failingChecks.split(" ")));
+        Bidder sound = standIn.bidder();
+        Balancer balancer = Balancer.haproxy(
+                dir,
+                List.of(sound, sound, sound),
+                Front.PLAIN,
+                text -> text.replace("\nglobal\n", "\nglobal\n    nbthread 1\n    maxconn " + MAXCONN + "\n")
+                        .replace("timeout check 500ms", "timeout check 20s"));
+        Thread.sleep(failingChecks.isEmpty() ? 0 : 1_200); // Twice what HAProxy takes to see a failing check.
+        return balancer;
+    }
+}
