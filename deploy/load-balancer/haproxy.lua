@@ -161,46 +161,61 @@ function Relay:read_lines(bytes, note)
     self.unfinished[note] = text:sub(math.max(from, #text - LONGEST_LINE))
 end
 
--- Bid requests may follow a notice, and a pause may come between the HTTP side and the relay. So this turns each
--- late bid into a no-bid, and takes the deadline off the others. A bid's body is not searched, as a pause during
--- that would come after the check.
-function Relay:read_answers(txn, bytes)
-    local kept, from = {}, 1
+-- Turns each late bid into a no-bid, and takes the deadline off the others. The bytes begin with the rest of a bid's
+-- body, if `body_left` is above 0. Returns what to send, what is no bid's body, the first deadline that is still to
+-- be met, and the last two arguments for the bytes that follow.
+local function without_late_bids(bytes, now, body_left, is_late)
+    local kept, heads, due, from = {}, {}, math.huge, 1
     while true do
-        local body = math.min(self.body_left, #bytes - from + 1)
-        kept[#kept + 1] = self.is_late and "" or bytes:sub(from, from + body - 1)
-        from, self.body_left = from + body, self.body_left - body
+        local body = math.min(body_left, #bytes - from + 1)
+        kept[#kept + 1] = is_late and "" or bytes:sub(from, from + body - 1)
+        from, body_left = from + body, body_left - body
         local start, stop, head = bytes:find("(HTTP/1%.%d 200 %a*\r\n.-\r\n)\r\n", from)
-        self:read_lines(bytes:sub(from, stop), self.note_answer)
+        heads[#heads + 1] = bytes:sub(from, stop)
         if not start then
-            return table.concat(kept) .. bytes:sub(from)
+            return table.concat(kept) .. bytes:sub(from), table.concat(heads), due, body_left, is_late
         end
         kept[#kept + 1] = bytes:sub(from, start - 1)
         from = stop + 1
         local deadline = tonumber(head:match("\ntamberlane%-deadline: (%d+)"))
-        self.body_left = deadline and tonumber(head:match("\ncontent%-length: (%d+)")) or 0
-        self.is_late = deadline and deadline < now_ms(txn.f:date(0, "ms"))
-        if self.is_late then
+        body_left = deadline and tonumber(head:match("\ncontent%-length: (%d+)")) or 0
+        is_late = deadline and deadline < now
+        if is_late then
             kept[#kept + 1] = "HTTP/1.1 204 No Content\r\n" .. (head:match("\n(connection: .-\n)") or "") .. "\r\n"
         else
             kept[#kept + 1] = head:gsub("tamberlane%-deadline: %d+\r\n", "") .. "\r\n"
+            due = math.min(due, deadline or due)
         end
     end
 end
 
-function Relay:tcp_payload(txn, channel)
-    local size = channel:input()
-    if channel:is_resp() and size <= self.body_left and not self.is_late then
-        self.body_left = self.body_left - size
+-- Bid requests may follow a notice, and a pause may come between the HTTP side and the relay, or in the relay.
+-- So the clock is read again once the answers are ready, and the rest of a timely bid passes untouched.
+function Relay:pass_answers(txn, channel)
+    local size, body_left, is_late = channel:input(), self.body_left, self.is_late
+    if size == 0 or size <= body_left and not is_late then
+        self.body_left = body_left - size
         return
     end
-    local bytes = size > 0 and channel:data() or ""
-    if not channel:is_resp() then
-        return self:read_lines(bytes, self.note_request)
-    end
-    local timely = self:read_answers(txn, bytes)
-    if timely ~= bytes then
-        channel:set(timely)
+    local bytes, now = channel:data(), 0
+    repeat
+        local timely, heads, due
+        timely, heads, due, self.body_left, self.is_late = without_late_bids(bytes, now, body_left, is_late)
+        if now == 0 then
+            self:read_lines(heads, self.note_answer)
+        end
+        if timely ~= bytes then
+            channel:set(timely)
+        end
+        now = due < math.huge and now_ms(txn.f:date(0, "ms")) or now
+    until now <= due
+end
+
+function Relay:tcp_payload(txn, channel)
+    if channel:is_resp() then
+        self:pass_answers(txn, channel)
+    elseif channel:input() > 0 then
+        self:read_lines(channel:data(), self.note_request)
     end
 end
 
