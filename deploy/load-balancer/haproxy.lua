@@ -16,6 +16,11 @@ local function uptime_ms()
     return math.floor(tonumber(uptime:read(16):match("^%S+")) * 1000)
 end
 
+assert(open_uptime())
+local loaded_at = uptime_ms()
+uptime:close()
+uptime = nil
+
 -- Moves with HAProxy's passes, but leaves out some pauses of the whole process.
 local function pass_ms()
     local now = core.now()
@@ -52,19 +57,31 @@ core.register_converters("now_ms", now_ms)
 
 -- The time up to which this thread has read its sockets. It does for one thread what proc.awake does for all.
 
-local awake = pass_ms()
-
-core.register_task(function()
-    local ticks = { awake, awake, awake, awake }
-    while true do
-        table.insert(ticks, pass_ms())
-        awake = math.min(math.max(awake + 10, table.remove(ticks, 1)), pass_ms())
-        core.msleep(3)
+-- Returns a function that says how far that is behind the given clock.
+local function lag_by(clock)
+    local awake = clock()
+    core.register_task(function()
+        local ticks = { awake, awake, awake, awake }
+        while true do
+            local now = clock()
+            table.insert(ticks, now)
+            awake = math.min(math.max(awake + 10, table.remove(ticks, 1)), now)
+            core.msleep(3)
+        end
+    end)
+    return function()
+        return clock() - awake
     end
+end
+
+-- The first is exact, and the second sees every pause.
+local lag_by_passes = lag_by(pass_ms)
+local lag_by_uptime = lag_by(function()
+    return uptime and uptime_ms() or loaded_at
 end)
 
 core.register_converters("thread_awake_ms", function(pass_began_ms)
-    return tonumber(pass_began_ms) - (pass_ms() - awake)
+    return tonumber(pass_began_ms) - math.max(lag_by_passes(), lag_by_uptime() - 10)
 end)
 
 -- Notices whose senders left.

@@ -65,6 +65,17 @@ final class Balancer implements AutoCloseable {
                 : haproxy(dir, bidders, front, text -> text.replace("timeout check 500ms", "timeout check 20s"));
     }
 
+    /** Waits for a stand-in where it would give up on a bidder, so that every bid request gets there, and only once. */
+    static Balancer patientHaproxy(Path dir, List<Bidder> bidders) throws Exception {
+        return haproxy(
+                dir,
+                bidders,
+                Front.PLAIN,
+                text -> text.replace("timeout connect 20ms", "timeout connect 5s")
+                        .replace("timeout server 2s", "timeout server 15s")
+                        .replace("timeout check 500ms", "timeout check 20s"));
+    }
+
     /** @param bidders two of this region, and one of another */
     static Balancer haproxy(Path dir, List<Bidder> bidders, Front front) throws Exception {
         return haproxy(dir, bidders, front, UnaryOperator.identity());
@@ -109,10 +120,24 @@ final class Balancer implements AutoCloseable {
     }
 
     /** Sends the balancer a signal, such as {@code STOP}. */
-    void signal(String signal) throws IOException, InterruptedException {
+    void signal(String signal) throws Exception {
         new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
                 .start()
                 .waitFor();
+        if (signal.equals("STOP")) {
+            TestCluster.await("every thread of " + name + " to stop", Duration.ofSeconds(20), this::isStopped);
+        }
+    }
+
+    private boolean isStopped() throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+            for (Path thread : threads.toList()) {
+                if (!Files.readString(thread.resolve("stat")).contains(") T ")) {
+                    return false;
+                }
+            }
+            return true;
+        }
     }
 
     /** Begins HAProxy's soft stop, and waits until it has closed its port. */

@@ -103,8 +103,13 @@ class BalancerClocksTest {
     @ValueSource(strings = {"haproxy", "nginx"})
     void timeInTheAcceptQueueCounts(String program) throws Exception {
         List<Socket> crowd = new ArrayList<>();
-        try (Balancer balancer = start(program)) {
-            Thread.sleep(100); // For its clock to start.
+        try (Balancer balancer = program.equals("nginx")
+                ? start(program)
+                : Balancer.patientHaproxy(dir, Collections.nCopies(3, standIn.bidder()))) {
+            try (Socket first = balancer.connect()) {
+                send(first, win("shows-that-it-runs"));
+                head(first);
+            }
             balancer.signal("STOP");
             for (int i = 0; i < 2_000; i++) {
                 crowd.add(balancer.connect());

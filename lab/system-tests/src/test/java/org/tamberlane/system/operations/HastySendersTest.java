@@ -131,7 +131,7 @@ class HastySendersTest {
         last.setSoTimeout((int) PATIENCE.toMillis());
         var stillHealthy = new Bidder(last.getLocalPort(), sound.healthPort());
         try (last;
-                Balancer balancer = start("haproxy", Collections.nCopies(3, stillHealthy), Front.PLAIN);
+                Balancer balancer = Balancer.patientHaproxy(dir, Collections.nCopies(3, stillHealthy));
                 Socket exchange = balancer.connect()) {
             // One for each of the region's two servers, so that the third request goes on a connection that is reused.
             List<Socket> accepted = new ArrayList<>();
