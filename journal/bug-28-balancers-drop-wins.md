@@ -43,3 +43,4 @@ With one thread, `wrk` and a stand-in that gave 900-byte answers, on a busy mach
 - **Bytes that HAProxy never reads.** After a failed write it does not read the socket again, and after a reset it reads one buffer of 64 KB. Lua can't reach the socket. Random senders that sent up to seven wins a millisecond or so apart, and left at once, lost 0 to 27 of 3,856. nginx lost none.
 - **A reset that comes together with the last message of a TLS 1.3 handshake.** HAProxy fails the handshake, so no filter runs: 0 of 5 wins in 2.6.12 and 3.2.0. A close at that moment loses nothing, and nginx kept both. We found it when the test lost this race once.
 - Notices that wait to be sent again are only in memory, for about 0.3 s, and go if the process ends then. That is from reading.
+- A new connection is not relayed while HAProxy is over a third full, or stopping. The relay [hung or lost wins](bug-balancer-fixes-side-effects.md) then.

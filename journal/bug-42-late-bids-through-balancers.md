@@ -29,3 +29,5 @@ A client that keeps its pipeline full gets only no-bids until it runs empty. HAP
 
 **Left open.** A pause between the check and the send still makes one bid a thread late, as in the bidder. From reading: HAProxy can't date a connection that waits because `maxconn` is reached,
 and misses a pipelined request if the answer before it took several passes and has been acknowledged.
+
+This fix had [side effects and a gap](bug-balancer-fixes-side-effects.md), which were mended later.
