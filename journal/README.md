@@ -141,6 +141,7 @@ Where the last column names a later entry, read that one first.
 | [auditing-from-outside](auditing-from-outside.md) | Judging the promises from the exchange's record | |
 | [finding-gaps](finding-gaps.md) | Finding gaps in the bidding on a busy machine | |
 | [independent-check](independent-check.md) | A second check, written from the docs alone | |
+| [disagreements](disagreements.md) | How the places where two documents disagreed were settled | |
 
 ## Measuring
 
@@ -189,6 +190,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-25-founded-on-wrong-clocks](bug-25-founded-on-wrong-clocks.md) | A ledger that was founded on wrong clocks kept the false date |
 | [bug-26-stale-spool-failure](bug-26-stale-spool-failure.md) | One disk error left a bidder unready for good |
 | [bug-27-haproxy-dead-bidders](bug-27-haproxy-dead-bidders.md) | HAProxy dropped wins just after its region's bidders died |
+| [bug-28-balancers-drop-wins](bug-28-balancers-drop-wins.md) | Both balancers dropped the wins of senders that left |
 | [bug-29-drain-to-dead-broker](bug-29-drain-to-dead-broker.md) | A draining bidder sent its wins to a dead broker |
 | [bug-30-drain-without-privileges](bug-30-drain-without-privileges.md) | Drains lost wins without privileges, and at the start |
 | [bug-31-kill-before-the-spool](bug-31-kill-before-the-spool.md) | A killed bidder lost the wins of its last seconds |
@@ -199,11 +201,19 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-36-throttle-lets-go](bug-36-throttle-lets-go.md) | The throttle let go under heavy overload |
 | [bug-37-repeats-fill-the-spool](bug-37-repeats-fill-the-spool.md) | Retries filled a large spool |
 | [bug-38-spool-past-the-horizon](bug-38-spool-past-the-horizon.md) | A spool past the horizon drained slowly |
+| [bug-39-timely-wins-written-off](bug-39-timely-wins-written-off.md) | Timely wins were written off when their bidder was down |
+| [bug-40-bills-without-notices](bug-40-bills-without-notices.md) | Nothing limited a bill if only some notices stopped, or came past the horizon |
+| [bug-41-closed-window](bug-41-closed-window.md) | Requests that the bidder's own window held back got late bids |
+| [bug-42-late-bids-through-balancers](bug-42-late-bids-through-balancers.md) | Late bids through the balancers |
+| [bug-43-pause-without-io-uring](bug-43-pause-without-io-uring.md) | Without io_uring, a pause made a bid late |
+| [bug-44-bidder-closes-unanswered](bug-44-bidder-closes-unanswered.md) | A bidder closed connections with no answer |
+| [bug-44-haproxy-closes-unanswered](bug-44-haproxy-closes-unanswered.md) | Bug 44, HAProxy's part: a closed connection when the last bidder died |
 | [bug-45-misshapen-values](bug-45-misshapen-values.md) | A value in the wrong JSON shape passed every block |
 | [bug-46-addresses-codes-and-ids](bug-46-addresses-codes-and-ids.md) | Copies and odd addresses of a site, private page codes, and ids such as `7.0` passed blocks |
 | [bug-47-insecure-markup](bug-47-insecure-markup.md) | Markup that loads over HTTP bid on `secure: 1` |
 | [bug-48-floors-acat-and-sizes](bug-48-floors-acat-and-sizes.md) | A bid under an `ext` floor, a category outside `acat`, and a second size passed over |
 | [bug-49-early-eviction](bug-49-early-eviction.md) | A bidder gave 503 with 5 MB held |
+| [bug-50-shards-silence-exchange](bug-50-shards-silence-exchange.md) | With several shards, the 1% rule silenced an exchange too soon |
 | [bug-51-empty-and-cut-reports](bug-51-empty-and-cut-reports.md) | Commands exited 0 with an empty report, or a table cut short |
 | [bug-52-false-tally](bug-52-false-tally.md) | Racing imports both claimed to have created the same campaigns |
 | [bug-53-after-loss-flag](bug-53-after-loss-flag.md) | A late win after a final loss lacked `after_loss` |
@@ -222,7 +232,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-66-overlapping-snapshots](bug-66-overlapping-snapshots.md) | A second snapshot during the first one's load left a replica stuck |
 | [bug-67-damage-never-repaired](bug-67-damage-never-repaired.md) | Damage that was never repaired |
 | [bug-68-slow-campaign-and-huge-answer](bug-68-slow-campaign-and-huge-answer.md) | One valid campaign stalled every bidder's indexer, and one request wedged a thread |
-| [bug-69-category-blocks-unbounded](bug-69-category-blocks-unbounded.md) | Category blocks took 54 ms for a small request |
+| [bug-69-category-blocks-unbounded](bug-69-category-blocks-unbounded.md) | Category blocks took 54 ms for a small request, and bids waited behind notices |
 | [bug-70-blocked-log](bug-70-blocked-log.md) | A log that nobody read hung a bidder, which still said that it was ready |
 | [bug-71-staged-ledger-ports](bug-71-staged-ledger-ports.md) | A fleet-file change that should wait for a restart stopped all bidding |
 | [bug-72-import-waits-for-frozen-node](bug-72-import-waits-for-frozen-node.md) | An import waited for a frozen node |
@@ -230,13 +240,23 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-74-secrets-left-readable](bug-74-secrets-left-readable.md) | nginx logged exchanges' keys, and an upgraded data folder stayed open |
 | [bug-75-pre-vote-livelock](bug-75-pre-vote-livelock.md) | Pre-votes livelocked when the main region was lost |
 | [bug-76-edits-strand-bidder](bug-76-edits-strand-bidder.md) | With the main region lost, edits kept every broker from taking bidders |
+| [bug-77-claims-keep-other-money](bug-77-claims-keep-other-money.md) | Claims kept money that no waiting win needed |
+| [bug-78-money-waits-for-later-window](bug-78-money-waits-for-later-window.md) | A dead bidder's money waited for a window that was raised later |
 | [bug-79-slow-refusals](bug-79-slow-refusals.md) | Some edits without a majority took 10 s to be refused |
+| [bug-80-slow-ledger-refuses-edits](bug-80-slow-ledger-refuses-edits.md) | A slow but whole ledger refused edits as if it had no majority |
+| [bug-81-starved-ledger-changes-leader](bug-81-starved-ledger-changes-leader.md) | A starved ledger kept changing its leader |
 | [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
+| [bug-83-young-fleet-misses-pages](bug-83-young-fleet-misses-pages.md) | A young fleet kept one bid ready |
+| [bug-84-gap-after-a-broker-restarts](bug-84-gap-after-a-broker-restarts.md) | A region passed over a funded campaign after a broker restarted |
+| [bug-85-overload-collapse](bug-85-overload-collapse.md) | Past its limit, a bidder answered everything late |
 | [bug-86-many-shards-drain](bug-86-many-shards-drain.md) | A ledger node with many shards overran its drain |
 | [bug-87-steps-that-fail](bug-87-steps-that-fail.md) | `config check` passed hosts that could not run, a broker with too many shards never stopped, and a change of authority hung |
 | [bug-all-leaders-rest](bug-all-leaders-rest.md) | Two brief disk stalls left a healthy majority with no leader for 10 s |
+| [bug-backup-lock-of-root](bug-backup-lock-of-root.md) | One backup as root made the owner's later backups fail |
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
+| [bug-balancer-fixes-side-effects](bug-balancer-fixes-side-effects.md) | Five bugs that the fixes of 28 and 42 caused |
 | [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
+| [bug-credit-is-text-in-csv](bug-credit-is-text-in-csv.md) | A credit was text in the spend report's CSV |
 | [bug-cut-sender-waits-at-closed-window](bug-cut-sender-waits-at-closed-window.md) | A client that was cut while its window was closed waited two minutes |
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
@@ -244,23 +264,29 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
 | [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
+| [bug-funnel-after-restore](bug-funnel-after-restore.md) | After a restore, the funnel blamed pacing |
 | [bug-given-up-cut-restores-price](bug-given-up-cut-restores-price.md) | A given-up budget cut undid a confirmed price cut |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
+| [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
 | [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
+| [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |
+| [bug-restore-repeats-bid-ids](bug-restore-repeats-bid-ids.md) | Two bids had one id after three restores |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
 | [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
+| [bug-stalled-backup-keeps-lock](bug-stalled-backup-keeps-lock.md) | A backup that stalled on one node's disk kept out all later ones |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
+| [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
 | [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |

@@ -23,4 +23,8 @@ Ratis fixes its time-outs at the start, so `StretchedTimeouts` replaces a privat
 **Cost.** Starved followers take up to 1.25 s longer to replace a frozen leader, and up to 4 s longer where Raft's own time-out must do it. The Raft thread wakes 20 times a second more.
 
 **Still open.** Votes still share a link with notices. The simulator's nodes read a notice in over 40 µs, where real ones take about 0.1 µs, and there seed 940170340645 lost a permit. Since a later change to claims it falls short in throughput instead.
-Of `STARVED` seeds 0 to 59, none loses a permit, but eight commit only 83 to 90% of what the ledger could. On b6e10370 two lost a permit, and one fell short. In two that were traced, the bidders' share had fallen to 0.1 or 0.2% while wins were refused, and rose too slowly once the spools were empty. A faster release was not tried.
+Of `STARVED` seeds 0 to 59, none loses a permit, but eight commit only 83 to 90% of what the ledger could. On b6e10370 two lost a permit, and one fell short. In two that were traced, the bidders' share had fallen to 0.1 or 0.2% while wins were refused, and rose too slowly once the spools were empty. 
+
+After the later changes to claims and pacing it was five, one of them at 69%. We then tried a faster release from shares under 5%. At 1 a second in the logarithm, in place of 0.3, two failed, and at 3 only one.
+But in `OverloadTest`'s lasting overload the lowest share then rose from 1% to 2.4%, which is the way back to bug 36's growing spools. Releasing fast only at a bidder with nothing pending avoids that, and six seeds failed.
+A bounded spool matters more than the last tenth of a starved ledger, so the throttle is unchanged.

@@ -25,3 +25,7 @@ The pacer still changes no listing before it has heard every broker.
 **Tests.** `LeasingTest.aRestartedBrokerLendsStandingMoneyUnderALeaderThatHasNotCountedTheFleet` and `StandingBidsTest.aNewLeaderPassesOnTheLastCountWhileADeadBrokerHoldsUpItsOwn`. Both failed first.
 
 **Cost.** One or two bytes in each renewal, which the log stores from format 6.
+
+**Afterwards.** The run that had failed showed no gap at all, nor did four runs of `MixedFaultsTest` on three seeds, nor seed 19357 with the 300 s window.
+
+**Not traced.** Bug 84's other parts: the cut of 2.3 s and the gaps after a region was lost at full load, and the permits that 75 bidders lack when their broker dies. None was tried on one machine.

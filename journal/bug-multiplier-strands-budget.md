@@ -44,3 +44,10 @@ A report has a second want, `LargeWant`, with the least amount that is of use an
 A campaign without money goes on matching up to 2.5 large requests a second at each bidder, to learn that they still come.
 
 **Left.** Steady ordinary traffic keeps a second of its own money at each bidder, so a price that needs that too is not gathered.
+
+## What the second fix broke
+
+An independent tester, which was a model, found that at format 5 one request with a multiplier above 1,000 stopped a bidder from saving up for any smaller one (`money_huge_request_ends_saving`). The largest miss now decided whether to save at all, where such a miss used to be passed over.
+It is passed over again until format 6. `LeasingTest.beforeFormat6OneThatIsTooLargeToSaveUpForHidesNoOther` failed first.
+
+The tester left two leads unconfirmed. Multipliers may make the share of slow wins look smaller than it is, and money that was granted for a large bid may go to ordinary ones, ahead of the plan.

@@ -8,6 +8,6 @@
 
 **Fix.** The record is read once, at the start, and kept in memory. A thread of its own writes it. A bidder that is refused for its key exits through that thread too, so the wrong value is off the disk first.
 
-**Test.** `KeyRecordTest.aKeyCountsAsRecordedWhileItsWriteWaits` was written with the fix, and the script is what failed first. CI runs it.
+**Test.** `KeyRecordTest.aKeyCountsAsRecordedWhileItsWriteWaits` was written with the fix, and the script is what failed first.
 
 **Cost.** One idle thread. A reload no longer fails when its key can't be recorded; the next start asks the brokers.

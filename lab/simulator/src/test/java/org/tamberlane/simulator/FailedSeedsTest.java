@@ -53,9 +53,9 @@ class FailedSeedsTest {
     }
 
     @Test
-    void aStarvedLedgerFailsOnlyAsIsKnown() {
+    void aStarvedLedgerKeepsItsPermits() {
         var plan = new Simulation.Plan(Scenario.STARVED, List.of(), 0);
-        assertNoFailureBut("had no permit", Simulation.run(plan, 9, _ -> {}));
+        assertThat(Simulation.run(plan, 9, _ -> {}).failure()).isNull();
     }
 
     @Test

@@ -299,6 +299,15 @@ class LeasingTest {
     }
 
     @Test
+    void beforeFormat6OneThatIsTooLargeToSaveUpForHidesNoOther() {
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 5_000 * BID)).isNegative();
+        rig.run(1_000);
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNegative();
+        rig.run(5_000);
+        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNotNegative();
+    }
+
+    @Test
     void aRecallWhoseFirstRepliesAreLostStillArrives() {
         rig.lost = hop -> hop.message() instanceof Message.Reply;
         rig.list(2, false);

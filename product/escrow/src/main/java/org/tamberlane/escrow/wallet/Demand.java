@@ -119,6 +119,10 @@ final class Demand {
         long bid = slice.get(BID);
         boolean asksWhole = format >= Format.LARGE_WANTS;
         observe(newlyUsedNanoUsd, asksWhole && slice.is(SCARCE));
+        large.observe(
+                slice,
+                get(MATCHED) != 0 ? get(USUAL_GAP) : Long.MAX_VALUE,
+                asksWhole ? Long.MAX_VALUE : LARGEST_SAVED_BIDS * bid);
         boolean savesUp = !asksWhole && large.largestNanoUsd() <= LARGEST_SAVED_BIDS * bid;
         long forLarge = savesUp ? large.largestNanoUsd() : large.keptNanoUsd();
         long inUse = Math.max(bid, forLarge) + flowNanoUsd();
@@ -183,7 +187,6 @@ final class Demand {
         } else if (misses > 0 && nowNanos > get(UNPAID_UNTIL)) {
             slice.countMisses(0);
         }
-        large.observe(slice, get(MATCHED) != 0 ? get(USUAL_GAP) : Long.MAX_VALUE);
     }
 
     private long flowNanoUsd() {
