@@ -11,6 +11,7 @@ The dialler also took its route from the file before the reload, and now takes i
 
 **Tests.** `LinksTest.followsAPeerToItsNextAddressOnlyOnceItHasLeftTheOld`, written with the fix since it needs the new method. The script failed before and passes now.
 
-**Not done.** `Admin-Nodes` still lists the staged addresses at once. A command that fails over to one finds nobody, and needs its `--url`s.
+**The same mistake in `Admin-Nodes`.** It listed a staged `http_port` or HTTPS at once, so a command or the console failed over to nobody. A node now also lists the addresses from the file that it started with.
+It leaves out a host that has changed, since another's machine may have it and would be sent the token. A node that has restarted lists only the new addresses, so midway through a roll it may miss the others.
 
 **Cost.** While a node has two addresses, a broken link takes up to one more attempt.

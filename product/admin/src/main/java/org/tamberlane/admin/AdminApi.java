@@ -89,7 +89,7 @@ public final class AdminApi implements WebServer.Handler {
                         List.of(Route.resource("/v1/openapi.yaml", "application/yaml", AdminApi.class, "openapi.yaml")))
                 .flatMap(List::stream)
                 .toList();
-        otherNodes = new OtherNodes(fleet);
+        otherNodes = new OtherNodes(fleet.get(), fleet);
         router = new Router(routes, () -> fleet.get().adminTokens(), admission);
     }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.cli.BiddingCommand;
 import org.tamberlane.admin.cli.CampaignsCommand;
+import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.http.OtherNodes;
 import picocli.CommandLine;
 
 /** A command that was given only the address of a node which has lost its majority. */
@@ -38,6 +40,21 @@ class OtherNodesTest {
     void itTriesTheOthers() {
         assertThat(stopBidding(nodes.first.uri("/").toString())).isZero();
         assertThat(nodes.second.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @Test
+    void portsThatWaitForARestartDoNotHideThoseInUse(@TempDir Path dir) throws IOException {
+        String ledgers = """
+                ledgers: [{name: ledger, region: east, host: 127.0.0.1, http_port: %d, link_port: 1, raft_port: 2},
+                          {name: second, region: east, host: %s, http_port: %d, link_port: 3, raft_port: 4}]""";
+        try (var node = new TestApi(dir, new Admission(), withLedgers(ledgers.formatted(10, "127.0.0.1", 20)))) {
+            node.readFleet(dir, withLedgers(ledgers.formatted(10, "127.0.0.1", 21)));
+            assertThat(listedBy(node)).isEqualTo("http://127.0.0.1:10 http://127.0.0.1:20 http://127.0.0.1:21");
+
+            // Another's machine may have the old host by now, and must get no token.
+            node.readFleet(dir, withLedgers(ledgers.formatted(10, "127.0.0.2", 21)));
+            assertThat(listedBy(node)).isEqualTo("http://127.0.0.1:10 http://127.0.0.2:21");
+        }
     }
 
     @Test
@@ -142,6 +159,18 @@ class OtherNodesTest {
             assertThat(answer.response().headers().allValues("Access-Control-Allow-Origin"))
                     .isEqualTo(token.equals("wrong") ? List.of() : List.of(origin));
         }
+    }
+
+    private static String withLedgers(String ledgers) {
+        return TestApi.FLEET.replaceFirst("ledgers: .*", ledgers);
+    }
+
+    private static String listedBy(TestApi node) {
+        return node.get("/v1/bidding")
+                .response()
+                .headers()
+                .firstValue(OtherNodes.HEADER)
+                .orElseThrow();
     }
 
     private static int stopBidding(String url) {

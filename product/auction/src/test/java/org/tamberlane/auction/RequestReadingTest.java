@@ -145,6 +145,9 @@ class RequestReadingTest {
         assertThat(market.answer(largest + " ")).contains("400: the body is longer");
         assertThat(market.answer("'pmp':{'deals':[" + "{'id':1},".repeat(1000) + "{'id':1}]}", ""))
                 .contains("more than 1000 deals");
+        String assets = "{\\'assets\\':[" + "{},".repeat(1000) + "{}]}";
+        assertThat(market.answer(BANNER_IMP + ",'native':{'request':'" + assets + "'}", ""))
+                .contains("more than 1000 native assets");
     }
 
     @Test

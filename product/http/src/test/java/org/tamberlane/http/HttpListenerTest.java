@@ -343,6 +343,24 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void severalEncodingHeadersCountTogether() throws Exception {
+        String zipped = "Content-Encoding: gzip\r\n";
+        RawClient client = connect();
+        for (String none : List.of("Content-Encoding:\r\n", "Content-Encoding: identity\r\n")) {
+            for (String headers : List.of(zipped + none, none + zipped)) {
+                assertThat(client.send(post("/echo/60000", headers, gzip("a")))
+                                .read()
+                                .body())
+                        .isEqualTo("a");
+            }
+        }
+        assertThat(client.send(post("/echo/60000", zipped + "Content-Encoding: br\r\n", gzip("a")))
+                        .read()
+                        .status())
+                .isEqualTo(415);
+    }
+
+    @Test
     void refusesAnOversizedBodyInAWayThatASenderStillHears() throws Exception {
         RawClient client = connect().send(echo("a".repeat(MAX_BODY_BYTES + 1)));
         assertThat(client.read().status()).isEqualTo(413);

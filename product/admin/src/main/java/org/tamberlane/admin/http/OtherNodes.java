@@ -3,21 +3,20 @@ package org.tamberlane.admin.http;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.web.WebRequest;
 
 /** Tells a client where else to try, and lets a console call every ledger node. A page elsewhere reads nothing without a token. */
-public record OtherNodes(Supplier<FleetConfig> fleet) {
+public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
     public static final String HEADER = "Admin-Nodes";
 
     /** Sets an answer's headers. Returns true if the request was a browser's preflight, which is then answered. */
     public boolean prepare(WebRequest request) throws IOException {
         FleetConfig now = fleet.get();
-        String scheme = now.adminHttps() == null ? "http://" : "https://";
-        List<String> origins = now.ledgers().stream()
-                .map(ledger -> scheme + new Address(ledger.host(), ledger.httpPort()))
-                .toList();
+        List<String> origins = origins(now);
         String listed = String.join(" ", origins);
         request.setAnswerHeader(HEADER, listed);
         request.setAnswerHeader(
@@ -42,5 +41,21 @@ public record OtherNodes(Supplier<FleetConfig> fleet) {
         request.setAnswerHeader("Access-Control-Max-Age", "600");
         request.answer(204, 0);
         return true;
+    }
+
+    /** A new port or scheme waits for its node's restart, so the old one is listed too. A host that was left is not. */
+    private List<String> origins(FleetConfig now) {
+        Stream<String> earlier = atStart.ledgers().stream()
+                .filter(was -> now.ledgers().stream()
+                        .anyMatch(
+                                is -> is.name().equals(was.name()) && is.host().equals(was.host())))
+                .map(ledger -> origin(atStart, ledger));
+        return Stream.concat(earlier, now.ledgers().stream().map(ledger -> origin(now, ledger)))
+                .distinct()
+                .toList();
+    }
+
+    private static String origin(FleetConfig fleet, LedgerConfig ledger) {
+        return (fleet.adminHttps() == null ? "http://" : "https://") + new Address(ledger.host(), ledger.httpPort());
     }
 }

@@ -51,12 +51,13 @@ public final class NativeSlot extends Slot {
             if (!embedded.openObject(json.bytes(), json.offset(), json.length())) {
                 return;
             }
-            boolean outer = embedded.beginPart();
-            readMarkupRequest(embedded);
-            if (!embedded.endPart(outer)) {
-                in.raiseDoubt();
-            }
         } catch (MalformedRequest e) {
+            in.raiseDoubt();
+            return;
+        }
+        boolean outer = embedded.beginPart();
+        readMarkupRequest(embedded);
+        if (!embedded.endPart(outer)) {
             in.raiseDoubt();
         }
     }

@@ -92,9 +92,10 @@ final class RequestHead {
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "accept-encoding")) {
             acceptsGzip |= lists(bytes, from, to, "gzip");
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-encoding")) {
-            gzipped = Ascii.equalsIgnoreCase(bytes, from, to, "gzip")
+            boolean isGzip = Ascii.equalsIgnoreCase(bytes, from, to, "gzip")
                     || Ascii.equalsIgnoreCase(bytes, from, to, "x-gzip");
-            unknownEncoding |= !gzipped && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
+            gzipped |= isGzip;
+            unknownEncoding |= !isGzip && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "tamberlane-received")) {
             return readReceived(bytes, from, to);
         }

@@ -6,6 +6,8 @@ import java.net.http.HttpRequest;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.wire.Format;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -20,8 +22,13 @@ public final class UpgradeCommand extends AdminCommand {
         try (InputStream view = client.send(
                 "/v1/ledger/upgrade",
                 request -> request.POST(HttpRequest.BodyPublishers.noBody()).timeout(AdminClient.ANSWER_LIMIT))) {
-            out().println("Every shard is at format "
-                    + Json.MAPPER.readTree(view).path("newest_format") + ".");
+            int format = Json.MAPPER.readTree(view).path("newest_format").asInt();
+            if (format < Format.NEWEST) {
+                throw new UserError(
+                        "the ledger is only at format " + format + ", and not " + Format.NEWEST
+                                + ", as the node that answered runs an older release than this command; upgrade the nodes first");
+            }
+            out().println("Every shard is at format " + format + ".");
         }
     }
 }
