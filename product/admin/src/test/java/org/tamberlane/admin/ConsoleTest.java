@@ -1,5 +1,6 @@
 package org.tamberlane.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
@@ -331,6 +332,28 @@ class ConsoleTest {
         awaitText("#outcome", "The budget is saved.");
         typeBudget("41");
         assertThat(text("main")).doesNotContain("saved");
+    }
+
+    @Test
+    void anOpenPageShowsThatARestoreLostAPause() {
+        byte[] backedUp = api.get("/v1/campaigns/sale").response().body().getBytes(UTF_8);
+        open("write", "campaigns/sale");
+        control("#pause").click();
+        awaitText("#outcome", "Paused.");
+
+        api.serve("/v1/campaigns/sale", request -> {
+            if (request.path().endsWith("sale")) {
+                request.setAnswerHeader("Content-Type", "application/json");
+                try (var out = request.answer(200, backedUp.length)) {
+                    out.write(backedUp);
+                }
+            } else {
+                api.api.handle(request);
+            }
+        });
+
+        awaitText("#pause", "Pause");
+        assertThat(text("main")).doesNotContain("Paused.");
     }
 
     @Test

@@ -15,9 +15,12 @@ export function campaignPage(root, id) {
   let campaign;
   let zoneRules = "";
 
-  /** @type {(fresh: any) => void} */
-  function show(fresh) {
-    if (campaign && fresh.version < campaign.version) {
+  /**
+   * An answer that was asked for after all that is shown counts whatever its version, since a restore takes versions back.
+   * @type {(fresh: any, isLatest?: boolean) => void}
+   */
+  function show(fresh, isLatest = false) {
+    if (!isLatest && campaign && fresh.version < campaign.version) {
       return;
     }
     if (campaign && fresh.status !== campaign.status) {
@@ -44,9 +47,10 @@ export function campaignPage(root, id) {
   fill(root, el("div.row.apart", heading, controls.element), controls.outcome, body);
 
   async function refresh() {
+    const before = campaign;
     const [fresh, money, funnel] = await Promise.all([call(path), call(`${path}/money`), call(`${path}/funnel`)]);
     zoneRules = funnel.time_zone_edition ? ` (rules of ${funnel.time_zone_edition})` : "";
-    show(fresh);
+    show(fresh, campaign === before);
     if (fresh.status !== campaign.status) {
       // These were read before the user's own edit.
       return;

@@ -65,6 +65,7 @@ public abstract class Holder<A extends HeldAccount> {
     private long permitUntilNanos;
     private long stampMillis;
     private long progressNanos;
+    private long repliedNanos;
     private Stops stops = Stops.NONE;
     private LedgerTerms terms = LedgerTerms.UNKNOWN;
 
@@ -86,6 +87,7 @@ public abstract class Holder<A extends HeldAccount> {
         this.permitUntilNanos = nowNanos;
         this.permitAskedNanos = nowNanos;
         this.progressNanos = nowNanos;
+        this.repliedNanos = nowNanos;
     }
 
     /** An account was opened or relisted, which changed what each bidder keeps ready by so much. */
@@ -168,6 +170,7 @@ public abstract class Holder<A extends HeldAccount> {
             return false;
         }
         lastReply = reply.sequence();
+        repliedNanos = nowNanos;
         largeUnanswered = lastReply == sequence ? 0 : Math.min(largeUnanswered, 1);
         long asked = askedNanosBySequence.get(lastReply);
         askedNanosBySequence.headMap(lastReply + 1).clear();
@@ -267,6 +270,8 @@ public abstract class Holder<A extends HeldAccount> {
 
     /** Recalls every account, ahead of closing the lease. That returns the rest, so only used money is reported. */
     public final void recallAll(long nowNanos) {
+        // A grantor that has had no permit to give can still take the money back.
+        progressNanos = closing ? progressNanos : repliedNanos;
         closing = true;
         for (int row = 0; row < accounts.size(); row++) {
             A account = accounts.at(row);
@@ -356,7 +361,7 @@ public abstract class Holder<A extends HeldAccount> {
         return terms;
     }
 
-    /** How long ago this lease last brought a longer permit or a page of listings, or was opened. */
+    /** How long ago this lease last brought a longer permit or a page of listings, or was opened, or last had a reply before it was recalled. */
     public final long silenceNanos(long nowNanos) {
         return nowNanos - progressNanos;
     }
