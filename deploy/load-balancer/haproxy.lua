@@ -91,6 +91,7 @@ end)
 
 local HTTP_SIDE = os.getenv("TAMBERLANE_INSIDE") .. "/http"
 local LONGEST_LINE = 65536
+local NEARLY_FULL_BYTES = 64000
 local LONGEST_NOTICE = 16384
 -- More than fits in the buffers between the relay and the HTTP side, so only a body that mimics requests gets there.
 local MOST_NOTED_BYTES = 1 << 20
@@ -121,6 +122,11 @@ end
 core.register_fetches("percent_full", function()
     local info = core.get_info()
     return 100 * info.CurrConns // info.Maxconn
+end)
+
+-- A full buffer takes no more either.
+core.register_fetches("has_closed", function(txn)
+    return not txn.req:may_recv() and txn.req:input() < NEARLY_FULL_BYTES and 1 or 0
 end)
 
 local Relay = { id = "relay", flags = 0 }
@@ -236,17 +242,33 @@ function Relay:tcp_payload(txn, channel)
     end
 end
 
-function Relay:end_analyze(txn, channel)
-    if not channel:is_resp() then
-        -- What came together with a reset has not been passed on.
-        self:read_lines(txn.sf:req_payload(0, 0), self.note_request)
-    end
-    self.open_channels = self.open_channels - 1
-    if self.open_channels == 0 and waiting_bytes < MOST_WAITING_BYTES and self:next_notice() then
+function Relay:note_unsent(txn)
+    self:read_lines(txn.sf:req_payload(0, 0), self.note_request)
+end
+
+function Relay:leave_to_couriers()
+    if waiting_bytes < MOST_WAITING_BYTES and self:next_notice() then
         self.unfinished, self.failures = {}, 0
         enqueue(self)
     end
 end
+
+function Relay:end_analyze(txn, channel)
+    if not channel:is_resp() then
+        -- What came together with a reset has not been passed on.
+        self:note_unsent(txn)
+    end
+    self.open_channels = self.open_channels - 1
+    if self.open_channels == 0 then
+        self:leave_to_couriers()
+    end
+end
+
+core.register_action("send_later", { "tcp-req" }, function(txn)
+    local relay = Relay:new()
+    relay:note_unsent(txn)
+    relay:leave_to_couriers()
+end)
 
 core.register_filter("relay", Relay, function(class)
     return class

@@ -10,6 +10,7 @@ import static org.tamberlane.system.operations.StandIn.win;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.system.TestCluster;
 import org.tamberlane.system.operations.Balancer.Bidder;
 import org.tamberlane.system.operations.Balancer.Front;
 
@@ -71,6 +73,40 @@ class HaproxyLimitsTest {
             }
             balancer.stopSoftly();
             assertEveryWinIsAnswered();
+        }
+    }
+
+    /** HAProxy drops a request if it switches the connection to HTTP after it has seen the end. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, MAXCONN / 2, MAXCONN * 3 / 4, MAXCONN})
+    void winsArriveThoughEachIsReadTogetherWithItsConnectionsEnd(int count) throws Exception {
+        try (Balancer balancer = start("")) {
+            connect(balancer, count);
+            Thread.sleep(200); // For it to accept them all.
+            balancer.signal("STOP");
+            for (int i = 0; i < count; i++) {
+                send(senders.get(i), win(i));
+                senders.get(i).close();
+            }
+            balancer.signal("CONT");
+            TestCluster.await("every win", Duration.ofSeconds(20), () -> standIn.wins.size() == count);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, MAXCONN / 2})
+    void aFirstRequestIsAnsweredThoughItsSenderHasHalfClosed(int open) throws Exception {
+        try (Balancer balancer = start("")) {
+            connect(balancer, open);
+            Thread.sleep(200); // For it to accept them all.
+            List<String> requests = List.of(win("first"), bidRequest("first"));
+            for (int i = 0; i < requests.size(); i++) {
+                balancer.signal("STOP");
+                send(senders.get(i), requests.get(i));
+                senders.get(i).shutdownOutput();
+                balancer.signal("CONT");
+                assertThat(head(senders.get(i))).startsWith("HTTP/1.1 20");
+            }
         }
     }
 
