@@ -31,3 +31,12 @@ A client that keeps its pipeline full gets only no-bids until it runs empty. HAP
 and misses a pipelined request if the answer before it took several passes and has been acknowledged.
 
 This fix had [side effects and a gap](bug-balancer-fixes-side-effects.md), which were mended later.
+
+## The relay hid a stalled thread
+
+Another independent tester, also a model, stalled one of HAProxy's two threads, and 19 of 323 bids were late on connections that had begun with a notice.
+A relayed request is dated on the inner connection, which may belong to a thread that ran all along. The relay now notes how far its own thread was behind when it read a request, and takes that off the deadline.
+A pause of the whole process is so counted twice, which can only cost a bid. So can the usual lag of up to 3 ms.
+
+**Tests.** `BalancerClocksTest.theRelayCountsTheWaitForItsOwnThread`, which fails without the fix, and the script `wire_haproxy_relay_hides_stalled_thread`, which then had no late bid of 415.
+`knownIssueAPauseAfterHaproxysLastCheckMakesABidLate` shows what no rule can see.

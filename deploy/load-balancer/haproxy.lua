@@ -80,8 +80,12 @@ local lag_by_uptime = lag_by(function()
     return uptime and uptime_ms() or loaded_at
 end)
 
+local function thread_lag_ms()
+    return math.max(lag_by_passes(), lag_by_uptime() - 10)
+end
+
 core.register_converters("thread_awake_ms", function(pass_began_ms)
-    return tonumber(pass_began_ms) - math.max(lag_by_passes(), lag_by_uptime() - 10)
+    return tonumber(pass_began_ms) - thread_lag_ms()
 end)
 
 -- Notices whose senders left.
@@ -134,6 +138,7 @@ Relay.__index = Relay
 
 function Relay:new()
     local state = { targets = {}, asked = 0, answered = 0, bytes = 0, unfinished = {}, body_left = 0, open_channels = 0 }
+    state.waited_ms = 0
     return setmetatable(state, Relay)
 end
 
@@ -230,7 +235,7 @@ function Relay:pass_answers(txn, channel)
         if timely ~= bytes then
             channel:set(timely)
         end
-        now = due < math.huge and now_ms(txn.f:date(0, "ms")) or now
+        now = due < math.huge and now_ms(txn.f:date(0, "ms")) + self.waited_ms or now
     until now <= due
 end
 
@@ -238,6 +243,8 @@ function Relay:tcp_payload(txn, channel)
     if channel:is_resp() then
         self:pass_answers(txn, channel)
     elseif channel:input() > 0 then
+        -- The HTTP side may run on another thread, and can't see how long these bytes waited for this one.
+        self.waited_ms = math.max(self.answered < self.asked and self.waited_ms or 0, thread_lag_ms())
         self:read_lines(channel:data(), self.note_request)
     end
 end

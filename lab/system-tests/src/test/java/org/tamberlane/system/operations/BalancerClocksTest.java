@@ -2,6 +2,7 @@ package org.tamberlane.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 import static org.tamberlane.system.operations.StandIn.SLOW_MILLIS;
 import static org.tamberlane.system.operations.StandIn.bidRequest;
 import static org.tamberlane.system.operations.StandIn.head;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,16 @@ class BalancerClocksTest {
     }
 
     @Test
+    void knownIssueAPauseAfterHaproxysLastCheckMakesABidLate() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
+                Socket exchange = balancer.connect()) {
+            send(exchange, bidRequest("due-150"));
+            String answer = head(exchange);
+            expectToFail(() -> assertThat(answer).startsWith("HTTP/1.1 204"));
+        }
+    }
+
+    @Test
     void haproxySeesAPauseOfOneThread() throws Exception {
         try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
                 Socket first = balancer.connect();
@@ -170,6 +182,31 @@ class BalancerClocksTest {
         }
     }
 
+    /** The stand-in's deadline ignores the stamp, so only the relay can make this bid late. */
+    @Test
+    void theRelayCountsTheWaitForItsOwnThread() throws Exception {
+        String rule = "    tcp-request content switch-mode";
+        String stall = "    tcp-request content set-var(txn.stall) lua.stall if { var(txn.start) -m beg STALL }\n";
+        try (Balancer balancer = haproxyThatCanStall(text -> text.replace("shards by-thread", "thread 1")
+                        .replace("name inside", "name inside thread 2")
+                        .replace(rule, stall + rule));
+                Socket exchange = balancer.connect()) {
+            send(exchange, win("opening"));
+            head(exchange);
+            TestCluster.await("a no-bid for a request that came during the pause", PATIENCE, () -> {
+                try (Socket stalling = balancer.connect()) {
+                    send(stalling, "STALL\n");
+                    Thread.sleep(50);
+                    send(exchange, bidRequest("due-150"));
+                    boolean isBid = head(exchange).startsWith("HTTP/1.1 200");
+                    exchange.getInputStream().skipNBytes(isBid ? 2 : 0);
+                    return !isBid;
+                }
+            });
+            assertTimelyBidPasses(exchange);
+        }
+    }
+
     private static void assertTimelyBidPasses(Socket exchange) throws Exception {
         TestCluster.await("a bid", PATIENCE, () -> {
             send(exchange, bidRequest("due-60000"));
@@ -181,6 +218,14 @@ class BalancerClocksTest {
     }
 
     private Balancer haproxyThatStallsBefore(String rule) throws Exception {
+        return haproxyThatCanStall(text -> {
+            assertThat(text).containsOnlyOnce(rule);
+            return text.replaceAll("(?m)^    bind .*", "$0 thread 2")
+                    .replace(rule, "    http-response set-var(txn.stall) lua.stall\n" + rule);
+        });
+    }
+
+    private Balancer haproxyThatCanStall(UnaryOperator<String> edit) throws Exception {
         Path stall = Files.writeString(dir.resolve("stall.lua"), """
                 core.register_fetches("stall", function()
                     local stop = os.clock() + 0.3
@@ -188,12 +233,12 @@ class BalancerClocksTest {
                     return 0
                 end)
                 """);
-        return Balancer.haproxy(dir, Collections.nCopies(3, standIn.bidder()), Front.PLAIN, text -> {
-            assertThat(text).containsOnlyOnce(rule);
-            return text.replace("\nglobal\n", "\nglobal\n    nbthread 2\n    lua-load-per-thread " + stall + "\n")
-                    .replaceAll("(?m)^    bind .*", "$0 thread 2")
-                    .replace(rule, "    http-response set-var(txn.stall) lua.stall\n" + rule);
-        });
+        String global = "\nglobal\n    nbthread 2\n    lua-load-per-thread " + stall + "\n";
+        return Balancer.haproxy(
+                dir,
+                Collections.nCopies(3, standIn.bidder()),
+                Front.PLAIN,
+                text -> edit.apply(text.replace("\nglobal\n", global)));
     }
 
     private Balancer start(String program) throws Exception {
