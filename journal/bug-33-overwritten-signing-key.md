@@ -25,3 +25,12 @@ Two relatives went with it. `KeyWitness` remembered for an hour a value that a b
 **Tests.** `KeyCheckTest`, `KeyWitnessTest.aValueThatWasOnlyAskedAboutGoesWithItsBidder`, `RouterTest`, and the script `keys_new_region_passes_wrong_key`.
 
 **Cost.** A first start takes up to 5 s longer while a broker is out of reach. A wrong bidder that is cut off from all the old brokers serves until it reaches one, and only logs an error if it has restarted by then.
+
+## The restart
+
+The record did not say whether a value had been put to every broker. It now marks one that has not, with a second empty file, so a silent broker's first answer stops the bidder after a restart too.
+Leaving such a value unrecorded would have been simpler, but one dead broker would then have switched off the check against an overwritten file. An older build deletes the mark as a retired key.
+
+**Tests.** `KeyCheckTest.aSilentBrokerIsStillHeededAfterARestart`, which failed first. The earlier expected failure could never have passed: but for its names, it was the case of a right bidder that meets a wrong one. It now shows the silent broker.
+
+**Cost.** While a broker stays out of reach, a right bidder that was added meanwhile stops at a restart if another broker then knows only a wrong value.

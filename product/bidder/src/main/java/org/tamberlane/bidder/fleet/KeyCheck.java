@@ -33,7 +33,7 @@ public final class KeyCheck implements Uplink.Onlooker {
     private final Set<Link> links = new HashSet<>();
     private final Set<Link> told = new HashSet<>();
     private List<SigningKey> keys = List.of();
-    /** Those that it started with and had not run with before. */
+    /** Those that it started with, until every broker has been asked about them, in this run or an earlier one. */
     private List<SigningKey> unproven = List.of();
 
     private long askedNanos;
@@ -63,11 +63,13 @@ public final class KeyCheck implements Uplink.Onlooker {
     public synchronized void update(List<SigningKey> next) {
         List<SigningKey> unrecorded = record.unrecorded(next);
         if (!passed) {
-            unproven = unrecorded;
+            unproven = next.stream()
+                    .filter(key -> unrecorded.contains(key) || record.isUnproven(key))
+                    .toList();
             answered.clear();
         }
         if (passed || (unrecorded.isEmpty() && !refused)) {
-            record.update(next);
+            record.update(next, this::isUnproven);
             passed = true;
         }
         keys = next;
@@ -95,7 +97,7 @@ public final class KeyCheck implements Uplink.Onlooker {
         }
         if (brokersListen) {
             links.forEach(this::tell);
-            passIfAnswered();
+            passIfWaitedEnough();
         } else if (!passed) {
             unproven = List.of();
             pass();
@@ -118,18 +120,19 @@ public final class KeyCheck implements Uplink.Onlooker {
                 }
             }
         }
-        passIfAnswered();
+        if (!refused && answered.size() == brokers && !unproven.isEmpty()) {
+            unproven = List.of();
+            pass();
+        }
+        passIfWaitedEnough();
     }
 
     private boolean isUnproven(SigningKey key) {
         return unproven.stream().anyMatch(each -> nameOf(each).equals(nameOf(key)));
     }
 
-    private void passIfAnswered() {
-        if (!passed
-                && !refused
-                && !answered.isEmpty()
-                && (answered.size() == brokers || clockNanos.getAsLong() - askedNanos >= PATIENCE.toNanos())) {
+    private void passIfWaitedEnough() {
+        if (!passed && !refused && !answered.isEmpty() && clockNanos.getAsLong() - askedNanos >= PATIENCE.toNanos()) {
             pass();
         }
     }
@@ -138,7 +141,7 @@ public final class KeyCheck implements Uplink.Onlooker {
     private void withdraw() {
         if (passed) {
             keys = keys.stream().filter(key -> !isUnproven(key)).toList();
-            record.update(keys);
+            record.update(keys, this::isUnproven);
             tellAgain();
         }
         passed = false;
@@ -146,7 +149,7 @@ public final class KeyCheck implements Uplink.Onlooker {
     }
 
     private void pass() {
-        record.update(keys);
+        record.update(keys, this::isUnproven);
         passed = true;
         tellAgain();
     }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,9 @@ import org.tamberlane.node.config.SigningKey;
  */
 public final class KeyRecord {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRecord.class);
+
+    /** Starts the name of a second file, which marks a value that not every broker has been asked about. */
+    private static final String UNPROVEN = "unproven-";
 
     private final Path folder;
     private final Executor writer;
@@ -55,10 +59,17 @@ public final class KeyRecord {
         return keys.stream().filter(key -> !recorded.contains(nameOf(key))).toList();
     }
 
+    public boolean isUnproven(SigningKey key) {
+        return recorded.contains(UNPROVEN + nameOf(key));
+    }
+
     /** Records these keys and forgets all others. If one has changed, it throws {@link UserError} and does neither. */
-    public void update(List<SigningKey> keys) {
+    public void update(List<SigningKey> keys, Predicate<SigningKey> isUnproven) {
         var _ = unrecorded(keys);
-        Set<String> names = keys.stream().map(KeyRecord::nameOf).collect(toSet());
+        Set<String> names = Stream.concat(
+                        keys.stream().map(KeyRecord::nameOf),
+                        keys.stream().filter(isUnproven).map(key -> UNPROVEN + nameOf(key)))
+                .collect(toSet());
         recorded = names;
         writer.execute(() -> write(names));
     }

@@ -29,13 +29,32 @@ class KeyCheckTest {
     private long nowNanos;
 
     @Test
-    void aWrongValueThatNoBrokerKnewBetterThanStillRunsAfterARestart() {
-        start("marlin", Format.NEWEST).heard("east", NOBODY);
+    void aWrongValueRunsWhileTheOnlyBrokerThatKnowsBetterIsSilent() {
+        expectToFail(
+                () -> assertThat(startPastASilentBroker("marlin").hasPassed()).isFalse());
+    }
+
+    @Test
+    void aSilentBrokerIsStillHeededAfterARestart() {
+        startPastASilentBroker("marlin");
 
         KeyCheck again = start("marlin", Format.NEWEST);
+        assertThat(again.hasPassed()).isTrue();
         again.heard("east", frame("swordfish", true));
 
-        expectToFail(() -> assertThat(again.hasPassed()).isFalse());
+        assertThat(refusals).hasSize(1);
+        assertThat(again.hasPassed()).isFalse();
+        start("swordfish", Format.NEWEST);
+        assertThat(broker.sent.getLast()).isEqualTo(frame("swordfish", false));
+    }
+
+    @Test
+    void aValueIsProvenOnceTheSilentBrokerHasAnswered() {
+        startPastASilentBroker("swordfish").heard("east", NOBODY);
+
+        start("swordfish", Format.NEWEST).heard("east", frame("marlin", true));
+
+        assertThat(refusals).isEmpty();
     }
 
     @Test
@@ -94,11 +113,7 @@ class KeyCheckTest {
 
     @Test
     void aSilentBrokerHoldsUpNoStartButIsHeededWhenItAnswers() {
-        brokers = 2;
-        KeyCheck wrong = start("marlin", Format.NEWEST);
-        wrong.heard("west", NOBODY);
-        nowNanos += KeyCheck.PATIENCE.toNanos();
-        wrong.permitted(broker, Format.NEWEST);
+        KeyCheck wrong = startPastASilentBroker("marlin");
         assertThat(wrong.hasPassed()).isTrue();
         wrong.heard("west", frame("pike", true));
         assertThat(refusals).isEmpty();
@@ -110,6 +125,15 @@ class KeyCheckTest {
         assertThat(broker.sent.getLast()).isEqualTo(NOBODY);
         start("swordfish", Format.NEWEST);
         assertThat(broker.sent.getLast()).isEqualTo(frame("swordfish", false));
+    }
+
+    private KeyCheck startPastASilentBroker(String value) {
+        brokers = 2;
+        KeyCheck check = start(value, Format.NEWEST);
+        check.heard("west", NOBODY);
+        nowNanos += KeyCheck.PATIENCE.toNanos();
+        check.permitted(broker, Format.NEWEST);
+        return check;
     }
 
     private KeyCheck start(String value, int format) {

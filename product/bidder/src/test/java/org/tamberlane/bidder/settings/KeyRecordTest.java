@@ -22,7 +22,7 @@ class KeyRecordTest {
     }
 
     private void start(SigningKey... keys) {
-        new KeyRecord(dataDir, Runnable::run).update(List.of(keys));
+        new KeyRecord(dataDir, Runnable::run).update(List.of(keys), _ -> false);
     }
 
     @Test
@@ -30,10 +30,11 @@ class KeyRecordTest {
         List<Runnable> stalled = new ArrayList<>();
         var record = new KeyRecord(dataDir, stalled::add);
 
-        record.update(List.of(key(1, "swordfish")));
+        record.update(List.of(key(1, "swordfish")), _ -> false);
 
         assertThat(dataDir.resolve("signing-keys-v1")).isEmptyDirectory();
-        assertThatThrownBy(() -> record.update(List.of(key(1, "marlin")))).isInstanceOf(UserError.class);
+        assertThatThrownBy(() -> record.update(List.of(key(1, "marlin")), _ -> false))
+                .isInstanceOf(UserError.class);
         stalled.forEach(Runnable::run);
         assertThatThrownBy(() -> start(key(1, "marlin"))).isInstanceOf(UserError.class);
     }
