@@ -15,6 +15,7 @@ import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.Peers;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.Watcher;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
@@ -62,7 +63,7 @@ public final class LeaderWatch {
         this.peers = peers;
         log.onNewLeader(() -> newLeaderNanos = System.nanoTime());
         peers.onDisconnect(_ -> brokenLinks.release());
-        this.thread = Thread.ofPlatform().name("leader-watch-" + shard).daemon().start(this::watch);
+        this.thread = Watcher.start("leader-watch-" + shard, this::watch);
     }
 
     /** Takes the body of another follower's {@link PeerCall.Kind#SUSPICION}. */
@@ -74,22 +75,18 @@ public final class LeaderWatch {
         thread.interrupt();
     }
 
-    private void watch() {
-        try {
-            while (true) {
-                LogStatus status = log.status();
-                String leader = status.leader();
-                Duration patience = SILENCE;
-                if (leader != null && !leader.equals(node.self().name())) {
-                    patience = patienceLeftWith(leader);
-                    if (!patience.isPositive()) {
-                        suspicion(leader, status);
-                    }
+    private void watch() throws InterruptedException {
+        while (true) {
+            LogStatus status = log.status();
+            String leader = status.leader();
+            Duration patience = SILENCE;
+            if (leader != null && !leader.equals(node.self().name())) {
+                patience = patienceLeftWith(leader);
+                if (!patience.isPositive()) {
+                    suspicion(leader, status);
                 }
-                var _ = brokenLinks.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
             }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+            var _ = brokenLinks.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 

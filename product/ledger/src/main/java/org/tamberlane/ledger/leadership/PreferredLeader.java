@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.Watcher;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
@@ -33,7 +34,7 @@ public final class PreferredLeader {
     public PreferredLeader(Node<LedgerConfig> node, HostedShard shard) {
         this.node = node;
         this.shard = shard;
-        this.thread = Thread.ofPlatform().name("preferred-leader").daemon().start(this::watch);
+        this.thread = Watcher.start("preferred-leader", this::watch);
     }
 
     /** The node that should lead in this leader's place, if any. Shards are dealt out to the home region's nodes. */
@@ -54,20 +55,16 @@ public final class PreferredLeader {
         thread.interrupt();
     }
 
-    private void watch() {
-        try {
-            int patience = FIRST_PATIENCE_CHECKS;
-            for (int waited = 0; ; ) {
-                Thread.sleep(CHECK);
-                waited = shouldLead() ? waited + 1 : 0;
-                if (waited >= patience) {
-                    ask();
-                    waited = 0;
-                    patience = Math.min(2 * patience, MOST_PATIENCE_CHECKS);
-                }
+    private void watch() throws InterruptedException {
+        int patience = FIRST_PATIENCE_CHECKS;
+        for (int waited = 0; ; ) {
+            Thread.sleep(CHECK);
+            waited = shouldLead() ? waited + 1 : 0;
+            if (waited >= patience) {
+                ask();
+                waited = 0;
+                patience = Math.min(2 * patience, MOST_PATIENCE_CHECKS);
             }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
         }
     }
 

@@ -52,6 +52,7 @@ public final class ShardLeader {
     private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
     private final Semaphore alarms = new Semaphore(0);
     private final RestoreClock restoreClock = new RestoreClock();
+    private volatile Consumer<Throwable> onFailure = _ -> {};
     private volatile boolean restoring;
     private volatile @Nullable Office office;
     private volatile boolean closed;
@@ -77,6 +78,7 @@ public final class ShardLeader {
     }
 
     public void start(Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
         log.onNewLeader(alarms::release);
         thread = Thread.ofPlatform().name("leader-" + books.shard()).daemon().start(() -> {
             try {
@@ -169,16 +171,21 @@ public final class ShardLeader {
             nextTickNanos = Math.min(nextTickNanos, System.nanoTime() + BUSY_POLL_NANOS);
         }
         var _ = append(held.term(), bytes).whenComplete((results, failure) -> {
-            if (!own.isEmpty()) {
-                books.withBooks(_ -> {
-                    if (failure == null) {
-                        held.leader().applied(results, System.nanoTime());
-                    } else {
-                        held.leader().failed(System.nanoTime());
-                    }
-                    brokers.flush();
-                    return held;
-                });
+            try {
+                if (!own.isEmpty()) {
+                    books.withBooks(_ -> {
+                        if (failure == null) {
+                            held.leader().applied(results, System.nanoTime());
+                        } else {
+                            held.leader().failed(System.nanoTime());
+                        }
+                        brokers.flush();
+                        return held;
+                    });
+                }
+            } catch (RuntimeException | Error e) {
+                // The future would swallow it, and the leader would wait for this entry for the rest of its term.
+                onFailure.accept(e);
             }
             AdminEntries.answer(admins, results, failure);
         });

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.SteadyClock;
+import org.tamberlane.node.Watcher;
 
 /**
  * Logs this replica's wall time each second, and at once under a new leader, whose books may be an outage behind. The
@@ -26,14 +27,10 @@ public final class WallClock {
 
     public WallClock(String self, Supplier<BooksSettings> settings, HostedShard shard) {
         shard.log().onNewLeader(newLeaders::release);
-        thread = Thread.ofPlatform().name("wall-clock").daemon().start(() -> {
-            try {
-                while (true) {
-                    var _ = newLeaders.tryAcquire(report(self, settings.get(), shard), TimeUnit.MILLISECONDS);
-                    newLeaders.drainPermits();
-                }
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
+        thread = Watcher.start("wall-clock", () -> {
+            while (true) {
+                var _ = newLeaders.tryAcquire(report(self, settings.get(), shard), TimeUnit.MILLISECONDS);
+                newLeaders.drainPermits();
             }
         });
     }
