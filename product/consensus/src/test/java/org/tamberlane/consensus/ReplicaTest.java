@@ -82,6 +82,30 @@ class ReplicaTest {
     }
 
     @Test
+    void aFollowerThatNeedsADamagedLogFileCatchesUp() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        String follower = cluster.followers()[0];
+        cluster.stop(follower);
+        // Enough for some files to leave Ratis's cache, in parts that stay within its limit on pending writes.
+        for (int part = 0; part < 5; part++) {
+            cluster.commit(300, 50_000);
+        }
+        cluster.assertNothingLost();
+        for (Path file : files(cluster.leader(), "log_\\d+-\\d+")) {
+            damage(file, 1 << 20);
+        }
+
+        cluster.start(follower);
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(5, 4);
+            return cluster.state(follower).all().size() > 1_500;
+        });
+
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void replicasWithNoLeaderLearnWhetherTheyReachAMajority() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(1, 4);

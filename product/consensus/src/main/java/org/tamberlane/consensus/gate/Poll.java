@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * Finds a starting replica's {@link Floor}: the most that any peer has testified to. If it is still asked long after
- * that, it starts afresh, as the floor may be an uncommitted entry whose last copy has since been lost.
+ * that, and hears no leader, it starts afresh, as the floor may be an uncommitted entry whose last copy has since been lost.
  *
  * <p>If every peer answers, whoever holds a forgotten promise has answered too. Otherwise a silent peer might still add
  * a forgotten promise to new ones, and the {@link Round}s shut that out. Each needs enough answers to meet every majority
@@ -53,6 +53,7 @@ public final class Poll {
         this.peers = members - 1;
         this.needed = peersNeeded(members);
         this.startNanos = startNanos;
+        this.unfinishedNanos = startNanos;
     }
 
     static int peersNeeded(int members) {
@@ -72,6 +73,13 @@ public final class Poll {
             round = Round.SURVEY;
         }
         return new Question(attempt, round, fenceTerm);
+    }
+
+    /** A leader's log reaches any floor, so no new poll is needed. One could fence that leader off. */
+    public synchronized void heardLeaderAt(long nanos) {
+        if (nanos - unfinishedNanos > 0) {
+            unfinishedNanos = nanos;
+        }
     }
 
     public synchronized void hear(String peer, Question question, Testimony testimony) {

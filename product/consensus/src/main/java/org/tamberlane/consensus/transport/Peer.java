@@ -23,6 +23,8 @@ import org.apache.ratis.util.NettyUtils;
 /** The connections to another replica, whose answers arrive on the Raft thread. Safe for any thread. */
 final class Peer {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+    /** A chunk takes less even at 40 KB a second. */
+    private static final Duration CHUNK_LIMIT = Duration.ofSeconds(30);
 
     private final Strain strain;
     private final NettyChannelBuilder dialling;
@@ -31,6 +33,7 @@ final class Peer {
     /** Heartbeats have a connection of their own, so that they wait behind no large entry. */
     private volatile ManagedChannel heartbeats;
 
+    private volatile long chunkNanos = System.nanoTime() - CHUNK_LIMIT.toNanos();
     private boolean closed;
 
     Peer(String address, SslContext tls, EventLoopGroup loop, ClientInterceptor origins, Strain strain) {
@@ -72,6 +75,21 @@ final class Peer {
         var done = new CompletableFuture<Void>();
         answer.addListener(() -> done.complete(null), Runnable::run);
         return done.thenApply(_ -> answer.resultNow());
+    }
+
+    /** The connection has taken a snapshot's chunk, or brought the answer to one. */
+    void onChunk() {
+        chunkNanos = System.nanoTime();
+    }
+
+    /** If so, calls may time out behind its chunks although the connection works. */
+    boolean isMovingSnapshot() {
+        return System.nanoTime() - chunkNanos < CHUNK_LIMIT.toNanos();
+    }
+
+    /** The snapshot has arrived or broken off. */
+    void onSnapshotEnd() {
+        chunkNanos = System.nanoTime() - CHUNK_LIMIT.toNanos();
     }
 
     /** Opens the heartbeats' connection ahead of an election, which should not wait for it. */

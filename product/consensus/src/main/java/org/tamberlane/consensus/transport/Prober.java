@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Poll;
+import org.tamberlane.node.Watcher;
 
 /**
  * Asks one peer for its testimony, on a thread of its own. It goes on after the gates open: an election must find the
@@ -59,7 +60,7 @@ public final class Prober implements AutoCloseable {
         this.peer = RaftPeerId.valueOf(peer);
         this.guards = guards;
         this.connections = connections;
-        this.thread = Thread.ofPlatform().name("probe-" + peer).daemon().start(this::run);
+        this.thread = Watcher.start("probe-" + peer, this::run);
     }
 
     public boolean isReachable() {
@@ -84,15 +85,11 @@ public final class Prober implements AutoCloseable {
         thread.interrupt();
     }
 
-    private void run() {
-        try {
-            while (!closed) {
-                probeShards();
-                rest();
-                doubts.drainPermits();
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+    private void run() throws InterruptedException {
+        while (!closed) {
+            probeShards();
+            rest();
+            doubts.drainPermits();
         }
     }
 
@@ -142,7 +139,7 @@ public final class Prober implements AutoCloseable {
             }
             reachable = false;
             boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
-            if (!closed && (!timedOut || ++timeouts >= TIMEOUTS_BEFORE_REDIAL)) {
+            if (!closed && (!timedOut || (!connections.isMovingSnapshot() && ++timeouts >= TIMEOUTS_BEFORE_REDIAL))) {
                 timeouts = 0;
                 connections.redial();
             }

@@ -159,6 +159,7 @@ public final class ShardGuard {
     }
 
     Poll.Question question() {
+        poll.heardLeaderAt(appendedNanos);
         return gate.stage() == Gate.Stage.OPEN ? Poll.Question.NO_FENCE : poll.question(System.nanoTime());
     }
 

@@ -27,6 +27,7 @@ final class SnapshotSender {
                     throw new IOException("the snapshot broke off");
                 }
                 chunks++;
+                peer.onChunk();
             }
             for (; chunks > 0; chunks--) {
                 InstallSnapshotReplyProto reply = call.read();
@@ -34,9 +35,11 @@ final class SnapshotSender {
                 if (result != InstallSnapshotResult.SUCCESS && result != InstallSnapshotResult.ALREADY_INSTALLED) {
                     throw new IOException("the follower refused the snapshot: " + result);
                 }
+                peer.onChunk();
             }
         } finally {
             call.cancel("done", null);
+            peer.onSnapshotEnd();
         }
     }
 }
