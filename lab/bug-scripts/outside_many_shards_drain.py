@@ -12,24 +12,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from lib.check import command, eventually, require, run
+from lib.check import eventually, require, run
 from lib.cluster import Node, local_cluster
+from lib.slow_syncs import preload_slow_syncs
 
 CONTROL = "--control" in sys.argv
 SHARDS = 28
-SLOW_SYNCS = r"""
-#include <stdio.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static int slowly(long call, int file) {
-    char flag[512];
-    snprintf(flag, sizeof flag, FOLDER "/%d", getpid());
-    if (access(flag, F_OK) == 0) usleep(900000);
-    return syscall(call, file);
-}
-int fsync(int file) { return slowly(SYS_fsync, file); }
-int fdatasync(int file) { return slowly(SYS_fdatasync, file); }
-"""
 
 
 def stop(node: Node) -> float:
@@ -41,9 +29,8 @@ def stop(node: Node) -> float:
 
 def check() -> str:
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, "slow.c").write_text(SLOW_SYNCS)
-        command("gcc", "-shared", "-fPIC", f'-DFOLDER="{folder}"', "-o", "slow.so", "slow.c", cwd=Path(folder))
-        os.environ |= {"LD_PRELOAD": f"{folder}/slow.so", "TAMBERLANE_JAVA_OPTS": "-Xmx1g"}
+        slow_down = preload_slow_syncs(Path(folder), 0.9)
+        os.environ["TAMBERLANE_JAVA_OPTS"] = "-Xmx1g"
         with local_cluster(regions=1, rtt="0", options=["--shards", str(SHARDS)]) as cluster:
             for node in cluster.ledgers[1:]:
                 stop(node)
@@ -53,7 +40,7 @@ def check() -> str:
             led = sum(line.startswith("tamberlane_ledger_leader{") and line.endswith(" 1.0") for line in metrics)
             require(led >= SHARDS - 2, f"the set-up failed: {first.name} leads only {led} shards")
             if not CONTROL:
-                Path(folder, str(second.process.pid)).touch()
+                slow_down(second)
                 time.sleep(3)
             seconds = stop(first)
             log = (cluster.dir / "logs" / f"{first.name}.log").read_text().rpartition("Node - Draining")[2]

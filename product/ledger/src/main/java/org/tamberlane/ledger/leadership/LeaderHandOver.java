@@ -13,6 +13,7 @@ import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.ledger.shard.ShardLeader;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.Watcher;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
@@ -24,6 +25,8 @@ public final class LeaderHandOver {
     private static final Duration HANDING_OVER = Duration.ofMillis(600);
     private static final Duration WHILE_FOLLOWING = Duration.ofMillis(500);
     private static final Duration REST = Duration.ofSeconds(10);
+    /** Longer than a node with a slow disk keeps a shard. */
+    private static final Duration NEW_IN_OFFICE = REST.multipliedBy(3);
 
     private final Node<LedgerConfig> node;
     private final int shard;
@@ -32,6 +35,8 @@ public final class LeaderHandOver {
     private final ShardLeader leader;
     private final Thread watch;
     private long restedNanos = System.nanoTime();
+    private @Nullable String predecessor;
+    private long followedNanos;
 
     public LeaderHandOver(Node<LedgerConfig> node, Replica<?> replica, int shard, ShardLeader leader) {
         this.node = node;
@@ -39,14 +44,19 @@ public final class LeaderHandOver {
         this.log = replica.log(shard);
         this.replica = replica;
         this.leader = leader;
-        this.watch = Thread.ofPlatform().name("headway-" + shard).daemon().start(this::watch);
+        this.watch = Watcher.start("headway-" + shard, this::watch);
     }
 
     /** Does nothing unless this node leads the shard. */
     public void handOver() {
-        List<String> successors = line(node.fleet().ledgers(), node.self().name(), log.members()).stream()
-                .filter(replica.reachablePeers()::contains)
-                .toList();
+        handOver(null);
+    }
+
+    private void handOver(@Nullable String lastResort) {
+        List<String> successors =
+                withLast(line(node.fleet().ledgers(), node.self().name(), log.members()), lastResort).stream()
+                        .filter(replica.reachablePeers()::contains)
+                        .toList();
         for (String successor : successors) {
             if (!node.self().name().equals(log.leader())) {
                 return;
@@ -77,17 +87,24 @@ public final class LeaderHandOver {
                 .toList();
     }
 
-    private void watch() {
-        try {
-            while (true) {
-                OptionalLong term = log.electedTerm();
-                if (term.isPresent() && log.members().size() > 1) {
-                    watchTerm(term.getAsLong());
-                }
-                Thread.sleep(WHILE_FOLLOWING);
+    static List<String> withLast(List<String> line, @Nullable String last) {
+        return line.stream()
+                .sorted(Comparator.comparing(name -> name.equals(last)))
+                .toList();
+    }
+
+    private void watch() throws InterruptedException {
+        while (true) {
+            String leading = log.leader();
+            if (leading != null && !leading.equals(node.self().name())) {
+                predecessor = leading;
+                followedNanos = System.nanoTime();
             }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+            OptionalLong term = log.electedTerm();
+            if (term.isPresent() && log.members().size() > 1) {
+                watchTerm(term.getAsLong());
+            }
+            Thread.sleep(WHILE_FOLLOWING);
         }
     }
 
@@ -114,10 +131,12 @@ public final class LeaderHandOver {
         }
     }
 
+    /** A recent predecessor may have left for the same reason, and two slow neighbours would only take turns. */
     private Thread startHandOver(String why) {
+        String lastResort = System.nanoTime() - followedNanos < NEW_IN_OFFICE.toNanos() ? predecessor : null;
         return Thread.startVirtualThread(() -> {
             LOG.warn(why, shard);
-            handOver();
+            handOver(lastResort);
         });
     }
 

@@ -1,0 +1,13 @@
+# Two slow disks passed the leadership back and forth
+
+**Found by** an independent tester, which was a model, as a lead from reading the code.
+
+**How it showed.** With syncs of 0.15 s on two of five nodes, the shard changed leader six times in 30 s, always between those two. Our first try, at 0.6 s, showed nothing: the shard went to a healthy node.
+
+**Cause.** A leader with a slow disk hands over to the first in its line, and each of two neighbours is the other's first.
+
+**Fix.** A leader that gives up within 30 s of following another node tries that one last. With two slow disks, the second hand-over reaches a healthy node. With three of five, no leader would do better. A drain keeps the plain line.
+
+**Tests.** The script `ledger_two_slow_disks` failed before, and now ends at the third node. CI does not run it, and `LeaderHandOverTest` covers only the order.
+
+**Cost.** If a new leader's disk turns slow within 30 s, the shard may go to another region although its predecessor is near and well.
