@@ -59,6 +59,22 @@ class BlockLogTest {
     }
 
     @Test
+    void anOldCopyThatOverwritesTheFileBeingWrittenInPlaceLeavesAHoleThatIsRepaired() throws Exception {
+        BlockLog copy = copyOfSource();
+        Path current = files("copy").getLast();
+        byte[] old = Files.readAllBytes(current);
+        for (String row : List.of("e", "f")) {
+            Files.write(current, old);
+            source.append(2 * HOUR, row.getBytes(UTF_8));
+            copy.append(2 * HOUR, row.getBytes(UTF_8));
+        }
+
+        copy.syncAndExpire(0);
+
+        assertThat(rows(copy, 0)).isEqualTo("abcdef");
+    }
+
+    @Test
     void anOlderFileThatGoesMissingDoesNotFailTheSnapshot() throws Exception {
         Files.delete(files("source").getFirst());
 
