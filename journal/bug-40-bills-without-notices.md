@@ -11,8 +11,19 @@ It counts on its bid's day, or on the current day if that one is final, as a spo
 
 We weighed silencing the exchange instead. Its late notices would then thin out too, the silence would end, and the bill would go on in waves.
 
-The costs are a look at the archive and a note for each refused win. No report gives the amount, though the console says that the budget went to wins that were billed too late. A second tester, also a model, noted that a final day's refused wins can stop the current day although their own had room.
-Counting them only on their own day would leave no limit on an exchange that is always a day late. An amount whose day has become final is not taken back from the total budget.
+The costs are a look at the archive and a note for each refused win.
+
+## What that fix left
+
+No report gave the amount. And a second tester, also a model, showed with `refused_wins_take_next_day` that a final day's refused wins stopped the current day although their own had room.
+
+Counting them only on their own day would leave no limit on an exchange that is always a day late. So each campaign now remembers what its last 7 final days left unspent. A refused win takes from that first, and only one that does not fit takes from the current day.
+One pool for all final days would be smaller, but a campaign that had underspent for months would then let a late exchange bill for as long. Reading the room from the history would have put disk reads for each campaign on the thread that applies the log.
+
+A final line can't change, so the current day's line has two new figures, `refused` and `refused_earlier`. Reporting them showed two more faults: a win that a spool brought later changed its day's sum though that day was final, and counted twice against the total budget once the day had moved to the history.
+`LateBillTest` and `FinanceTest` have the cases, and the script passes.
+
+It costs about 100 bytes of heap and up to 60 of snapshot for each campaign, and two more columns at the end of a spend line. An exchange that is a day late is stopped later, by at most one budget for each day.
 
 ## Notices that never come
 

@@ -5,6 +5,7 @@ A campaign bids its whole budget just before midnight. The wins come past the ho
 410. That day's budget covers them all. The new day must still bid. With --control the wins never come.
 """
 
+import json
 import time
 
 from lib.check import eventually, require, run
@@ -37,6 +38,8 @@ def check() -> str:
             count += 1
         spend = cluster.api("GET", "/v1/campaigns/sale/spend").text.strip()
         require(count == BIDS, f"the new day made {count} of {BIDS} bids, and its spend is {spend}")
+        shown = json.loads(spend)["refused_earlier"]
+        require(shown == ("0.00" if CONTROL else "0.20"), f"the refused wins are reported as ${shown}")
         return f"the new day made all {BIDS} bids"
 
 

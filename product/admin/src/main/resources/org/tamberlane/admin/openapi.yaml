@@ -437,7 +437,7 @@ components:
     Time: {type: string, format: date-time}
     Status: {enum: [active, paused, archived]}
     Dollars: {type: string, pattern: "^[0-9]+\\.[0-9]{2,9}$", description: Exact US dollars}
-    SignedDollars: {type: string, pattern: "^-?[0-9]+\\.[0-9]{2,9}$", description: "Exact US dollars, which only a line flagged correction can have below zero"}
+    SignedDollars: {type: string, pattern: "^-?[0-9]+\\.[0-9]{2,9}$", description: "Exact US dollars, which are below zero only where an earlier amount is corrected"}
     GivenDollars: {type: [string, number], description: "US dollars, read from a number or a string and written as a string"}
     Count: {type: integer, minimum: 0}
     Names: {type: array, maxItems: 100000, items: {type: string, maxLength: 255}}
@@ -579,7 +579,7 @@ components:
         rows: {$ref: "#/components/schemas/Count"}
     Spend:
       type: object
-      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit or held
+      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit, held or refused amounts
       additionalProperties: false
       required: [day, charged, written_off, wins, late_wins, final]
       properties:
@@ -598,6 +598,8 @@ components:
         wins: {$ref: "#/components/schemas/Count"}
         late_wins: {$ref: "#/components/schemas/Count"}
         final: {type: boolean, description: The line can no longer change}
+        refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}
+        refused_earlier: {$ref: "#/components/schemas/SignedDollars", description: "Wins that got 410 and that their own, final day had room for. They count against the total budget"}
     Win:
       type: object
       additionalProperties: false
@@ -670,7 +672,7 @@ components:
     MoneyNow:
       type: object
       additionalProperties: false
-      required: [campaign, day, time, day_start, day_end, budget, charged, awaiting_outcome, leased, free, charged_all_days, plan]
+      required: [campaign, day, time, day_start, day_end, budget, charged, awaiting_outcome, leased, free, refused, refused_earlier, charged_all_days, plan]
       properties:
         campaign: {$ref: "#/components/schemas/Id"}
         day: {$ref: "#/components/schemas/Day"}
@@ -682,6 +684,8 @@ components:
         awaiting_outcome: {$ref: "#/components/schemas/Dollars"}
         leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
         free: {$ref: "#/components/schemas/Dollars"}
+        refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}
+        refused_earlier: {$ref: "#/components/schemas/SignedDollars", description: "Wins that got 410 and that their own, final day had room for. They count against the total budget"}
         charged_all_days: {$ref: "#/components/schemas/Dollars"}
         shortfall: {$ref: "#/components/schemas/Shortfall"}
         planned: {$ref: "#/components/schemas/Dollars", description: What the plan has by now}

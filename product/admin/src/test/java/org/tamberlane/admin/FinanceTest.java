@@ -146,6 +146,25 @@ class FinanceTest extends ApiTest {
     }
 
     @Test
+    void whatRefusedWinsTakeFromABudgetIsReported() {
+        api.put(campaign("late").put("advertiser", "slow").put("daily_budget", "0.003"));
+        api.setWallTime(START.plus(Duration.ofDays(1)));
+        passLedgerSeconds(0, 3_700);
+        testWins.add("late", "one", 2_000_000);
+        testWins.add("late", "one", 1_500_000);
+
+        for (String path : List.of(
+                "/v1/campaigns/late/spend",
+                "/v1/campaigns/late/money",
+                "/v1/spend?advertiser=slow",
+                "/v1/spend?group_by=day")) {
+            JsonNode line = api.get(path).expect(200).json();
+            assertThat(amount(line, "refused_earlier")).as(path).isEqualByComparingTo("0.002");
+            assertThat(amount(line, "refused")).as(path).isEqualByComparingTo("0.0015");
+        }
+    }
+
+    @Test
     void aDownloadThatBreaksOffIsDetectedAndResumes() {
         List<JsonNode> all = api.get("/v1/wins").lines();
         api.shards.getLast().failingWinRow = 20;

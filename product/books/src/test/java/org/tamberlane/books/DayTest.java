@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.escrow.message.Bid;
 
 class DayTest {
@@ -122,7 +123,14 @@ class DayTest {
                 .containsExactly(
                         monday,
                         new DaySpend(
-                                Story.ID, "acme", LocalDate.parse("2027-01-05"), 3 * DOLLAR, 0, new TreeMap<>(), true));
+                                Story.ID,
+                                "acme",
+                                LocalDate.parse("2027-01-05"),
+                                3 * DOLLAR,
+                                0,
+                                new TreeMap<>(),
+                                Refused.NONE,
+                                true));
         story.wall("2027-04-06T00:00:00Z");
         assertThat(story.spend("2027-01-04")).isEqualTo(monday);
         story.wall("2027-04-07T00:00:00Z");

@@ -6,11 +6,16 @@ import static org.tamberlane.books.Story.DOLLAR;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
@@ -101,14 +106,90 @@ class LateBillTest {
         assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 12})
+    void refusedWinsOfAFinalDayTakeWhatItLeftAndThenTheDayOfTheirNotice(int date) {
+        List<Bid> bids = bidTwoBudgets();
+        story.win(bids.removeFirst(), 1);
+        passToJanuary(date);
+        DaySpend ofBids = story.spend("2027-01-04");
+        for (Bid bid : bids.subList(0, 6)) {
+            story.win(bid, 1);
+            story.restart();
+            story.win(bid, 1);
+        }
+
+        assertThat(story.spend().refused()).isEqualTo(new Refused(2 * DOLLAR, 4 * DOLLAR));
+        assertThat(story.spend("2027-01-04")).isEqualTo(ofBids).matches(DaySpend::isFinal);
+        assertThat(story.holder().want(5).granted).isEqualTo(3);
+    }
+
     @Test
-    void aRefusedWinWhoseDayIsFinalCountsOnTheDayOfItsNotice() {
+    void afterAWeekTheyAllCountOnTheDayOfTheirNotice() {
         Bid bid = story.holder().want(1).bid();
-        story.wall("2027-01-05T00:00:00Z");
-        story.pass(4_000_000);
+        passToJanuary(13);
         story.win(bid, 1);
 
+        assertThat(story.spend().refused()).isEqualTo(new Refused(DOLLAR, 0));
         assertThat(story.holder().want(5).granted).isEqualTo(4);
+    }
+
+    @Test
+    void whatAFinalDayHadRoomForStillCountsAgainstTheTotalBudgetAndStaysInTheReports() {
+        story.put(Story.campaign(Story.ID, 5, 5L, "UTC", null, null));
+        Story.Holder holder = story.holder().want(2);
+        List<Bid> bids = List.of(holder.bid(), holder.bid());
+        story.pass(4_000_000);
+        story.win(bids.getFirst(), 1);
+        passToJanuary(5);
+        story.win(bids.getLast(), 1);
+        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(3 * DOLLAR);
+        passToJanuary(8);
+        story.restart();
+
+        assertThat(story.spend("2027-01-04").refused()).isEqualTo(new Refused(DOLLAR, 0));
+        assertThat(story.spend("2027-01-05").refused()).isEqualTo(new Refused(0, DOLLAR));
+        assertThat(story.holder().want(5).granted).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 7})
+    void aRefusedWinThatASpoolBringsOnceItsDayIsFinalCountsOnceAndLeavesThatDayAsItWas(int date) {
+        story.put(Story.campaign(Story.ID, 5, 5L, "UTC", null, null));
+        Bid bid = story.holder().want(1).bid();
+        story.pass(4_000_000);
+        story.win(bid, 1);
+        passToJanuary(date);
+        DaySpend ofBid = story.spend("2027-01-04");
+
+        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
+        story.restart();
+
+        assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
+        assertThat(story.spend().refused()).isEqualTo(new Refused(0, -DOLLAR));
+        assertThat(story.book().lifetimeLateWriteOffsNanoUsd()).isEqualTo(DOLLAR);
+    }
+
+    /** The first five lapse before the others are made. */
+    private List<Bid> bidTwoBudgets() {
+        List<Bid> bids = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            story.pass(Story.UNTIL_RETURNED + 1_000);
+            Story.Holder holder = story.holder().want(5);
+            while (holder.used < holder.granted) {
+                bids.addFirst(holder.bid());
+            }
+        }
+        assertThat(bids).hasSize(10);
+        return bids;
+    }
+
+    /** Leaves every earlier day final. */
+    private void passToJanuary(int date) {
+        for (int next = story.spend().day().getDayOfMonth() + 1; next <= date; next++) {
+            story.wall("2027-01-%02dT00:00:00Z".formatted(next));
+            story.pass(4_000_000);
+        }
     }
 
     @Test

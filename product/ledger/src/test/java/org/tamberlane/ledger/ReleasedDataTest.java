@@ -48,6 +48,9 @@ class ReleasedDataTest {
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
 
+    /** No release reported these, so they must be zero. */
+    private static final List<String> LATER_FIGURES = List.of("refused", "refused_earlier");
+
     @Parameter(0)
     private String release;
 
@@ -133,6 +136,10 @@ class ReleasedDataTest {
     }
 
     private static JsonNode lasting(JsonNode row) {
-        return ((ObjectNode) row).remove(PASSING_FIGURES);
+        return ((ObjectNode) row)
+                .remove(PASSING_FIGURES)
+                .remove(LATER_FIGURES.stream()
+                        .filter(name -> row.path(name).asText().equals("0.00"))
+                        .toList());
     }
 }

@@ -26,9 +26,13 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "charged",
             "held",
             "written_off",
+            "refused",
+            "refused_earlier",
             "wins",
             "final");
-    private static final Set<String> MONEY = Set.of("budget", "limit", "charged", "held", "written_off");
+    private static final Set<String> MONEY =
+            Set.of("budget", "limit", "charged", "held", "written_off", "refused", "refused_earlier");
+    private static final Set<String> RARE = Set.of("refused", "refused_earlier");
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: each campaign's current day.")
     private @Nullable String from;
@@ -87,6 +91,9 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
         for (String name : SHOWN.stream().filter(rows.getFirst()::has).toList()) {
             List<String> cells = new ArrayList<>(
                     rows.stream().map(row -> row.path(name).asText()).toList());
+            if (RARE.contains(name) && cells.stream().allMatch(cell -> new BigDecimal(cell).signum() == 0)) {
+                continue;
+            }
             if (MONEY.contains(name)) {
                 cells.add(Money.format(sum(cells).movePointRight(9).toBigIntegerExact()));
                 table.addNumbers(name, cells);

@@ -86,6 +86,8 @@ public record DeliveryRoutes(
                 .put("charged", Money.format(standing.chargedNanoUsd()))
                 .put("awaiting_outcome", Money.format(standing.awaitingNanoUsd()))
                 .put("free", Money.format(standing.freeNanoUsd()))
+                .put("refused", Money.format(standing.refused().nanoUsd()))
+                .put("refused_earlier", Money.format(standing.refused().earlierNanoUsd()))
                 .put("charged_all_days", Money.format(standing.lifetimeChargedNanoUsd()));
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 
 /** The figures of a spend report's row, in nano-dollars. Over many campaigns, they can overflow a {@code long}. */
@@ -18,7 +19,9 @@ record Sum(
         BigInteger afterLoss,
         BigInteger afterWindow,
         long wins,
-        long lateWins) {
+        long lateWins,
+        BigInteger refused,
+        BigInteger refusedEarlier) {
 
     /** The columns that an exchange has too. */
     static final List<String> WIN_COLUMNS = List.of(
@@ -31,18 +34,20 @@ record Sum(
             "late_wins",
             "final");
 
-    static final List<String> COLUMNS = Stream.concat(Stream.of("budget", "limit", "held"), WIN_COLUMNS.stream())
+    static final List<String> COLUMNS = Stream.of(
+                    List.of("budget", "limit", "held"), WIN_COLUMNS, List.of("refused", "refused_earlier"))
+            .flatMap(List::stream)
             .toList();
 
     static Sum of(DaySpend spend) {
-        return of(spend.budgetNanoUsd(), spend.limitNanoUsd(), spend.heldNanoUsd(), spend.totals());
+        return of(spend.budgetNanoUsd(), spend.limitNanoUsd(), spend.heldNanoUsd(), spend.totals(), spend.refused());
     }
 
     static Sum of(Totals totals) {
-        return of(0, 0, 0, totals);
+        return of(0, 0, 0, totals, Refused.NONE);
     }
 
-    private static Sum of(long budget, long limit, long held, Totals totals) {
+    private static Sum of(long budget, long limit, long held, Totals totals, Refused refused) {
         return new Sum(
                 BigInteger.valueOf(budget),
                 BigInteger.valueOf(limit),
@@ -52,7 +57,9 @@ record Sum(
                 totals.afterLossNanoUsd(),
                 totals.afterWindowNanoUsd(),
                 totals.wins(),
-                totals.lateWins());
+                totals.lateWins(),
+                BigInteger.valueOf(refused.nanoUsd()),
+                BigInteger.valueOf(refused.earlierNanoUsd()));
     }
 
     Sum plus(Sum other) {
@@ -65,13 +72,16 @@ record Sum(
                 afterLoss.add(other.afterLoss),
                 afterWindow.add(other.afterWindow),
                 wins + other.wins,
-                lateWins + other.lateWins);
+                lateWins + other.lateWins,
+                refused.add(other.refused),
+                refusedEarlier.add(other.refusedEarlier));
     }
 
     /** Writes {@link #COLUMNS}. */
     void write(Table table, boolean isFinal) throws IOException {
         table.money(budget).money(limit).money(held);
         writeWins(table, isFinal);
+        table.money(refused).money(refusedEarlier);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */

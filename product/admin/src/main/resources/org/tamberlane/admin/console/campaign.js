@@ -107,6 +107,7 @@ function moneyCard(money, campaign) {
     ["Awaiting outcome", money.awaiting_outcome, "violet"],
     ...Object.entries(money.leased).map(([region, amount]) => [`Leased to ${region}`, amount, "blue"]),
     ["Free", money.free, "grey"],
+    ...(Number(money.refused) > 0 ? [["Billed too late, and refused", money.refused, "bad"]] : []),
   ].map(([label, amount, tone]) => ({ label, value: Number(amount), tone }));
   const sum = () => parts.reduce((all, part) => all + part.value, 0);
   const totalLeft = Number(campaign.total_budget ?? Infinity) - Number(money.charged_all_days) + Number(money.charged);
@@ -129,6 +130,11 @@ function moneyCard(money, campaign) {
     ...parts.map((part) =>
       el("div.row.apart", el(`span.key.muted.${part.tone}`, part.label), el("span", dollars(part.value))),
     ),
+    Number(money.refused_earlier) > 0 &&
+      el(
+        "p.muted",
+        `${dollars(money.refused_earlier)} of earlier days' wins were refused today, within their budgets.`,
+      ),
   );
 }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refused;
 
 /**
  * One campaign's days and changes as of one moment. It is cheap to take from the books and any thread may keep it. Its
@@ -76,6 +77,7 @@ public final class CampaignHistory {
                         day.budgetNanoUsd(),
                         0,
                         day.totalsByExchange(),
+                        day.refused(),
                         true);
                 add(spend, date.plusDays(day.emptyDaysAfter() + 1), first, to, found);
             });
@@ -130,6 +132,7 @@ public final class CampaignHistory {
                             day.budgetNanoUsd(),
                             0,
                             new TreeMap<>(),
+                            Refused.NONE,
                             day.isFinal()));
         }
     }

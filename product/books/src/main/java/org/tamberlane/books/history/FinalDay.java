@@ -2,6 +2,7 @@ package org.tamberlane.books.history;
 
 import java.time.LocalDate;
 import java.util.SortedMap;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -12,14 +13,21 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param emptyDaysAfter how many dates follow it that had the same budget and no wins, as in an outage
  */
 public record FinalDay(
-        LocalDate date, long budgetNanoUsd, SortedMap<String, Totals> totalsByExchange, long emptyDaysAfter) {
+        LocalDate date,
+        long budgetNanoUsd,
+        SortedMap<String, Totals> totalsByExchange,
+        Refused refused,
+        long emptyDaysAfter) {
     void write(WireWriter out) {
         Totals.writeByExchange(out.number(budgetNanoUsd).number(emptyDaysAfter), totalsByExchange);
+        if (!refused.equals(Refused.NONE)) {
+            refused.write(out);
+        }
     }
 
     static FinalDay read(LocalDate date, WireReader in) {
         long budgetNanoUsd = in.amount();
         long emptyDaysAfter = in.amount();
-        return new FinalDay(date, budgetNanoUsd, Totals.readByExchange(in), emptyDaysAfter);
+        return new FinalDay(date, budgetNanoUsd, Totals.readByExchange(in), Refused.read(in), emptyDaysAfter);
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.FinalDay;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -113,13 +114,17 @@ public final class ReleasedHistory {
             DayWithWins day = withWins.get(date);
             Map.Entry<LocalDate, Long> budget = budgets.floorEntry(date);
             if (day != null) {
-                all.add(new FinalDay(date, day.budgetNanoUsd, day.totalsByExchange, 0));
+                all.add(new FinalDay(date, day.budgetNanoUsd, day.totalsByExchange, Refused.NONE, 0));
             } else if (budget != null && !all.isEmpty() && all.getLast().budgetNanoUsd() == budget.getValue()) {
                 FinalDay last = all.removeLast();
                 all.add(new FinalDay(
-                        last.date(), last.budgetNanoUsd(), last.totalsByExchange(), last.emptyDaysAfter() + 1));
+                        last.date(),
+                        last.budgetNanoUsd(),
+                        last.totalsByExchange(),
+                        Refused.NONE,
+                        last.emptyDaysAfter() + 1));
             } else if (budget != null) {
-                all.add(new FinalDay(date, budget.getValue(), new TreeMap<>(), 0));
+                all.add(new FinalDay(date, budget.getValue(), new TreeMap<>(), Refused.NONE, 0));
             }
         }
         return all;

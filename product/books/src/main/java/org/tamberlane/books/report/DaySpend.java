@@ -17,6 +17,7 @@ public record DaySpend(
         long budgetNanoUsd,
         long heldNanoUsd,
         SortedMap<String, Totals> totalsByExchange,
+        Refused refused,
         boolean isFinal) {
 
     public Totals totals() {

@@ -122,6 +122,7 @@ public final class Reports {
                 day.budgetNanoUsd(),
                 day.heldNanoUsd(),
                 day.totalsByExchange(),
+                day.refused(),
                 day.isFinal(state.timeline().oldestStampMillis()));
     }
 
@@ -149,6 +150,7 @@ public final class Reports {
                 awaiting,
                 leasedByRegion,
                 book.freeNanoUsd(today),
+                today.refused(),
                 book.isSpentByWriteOffs(),
                 wins,
                 book.exactLifetimeChargedNanoUsd(),

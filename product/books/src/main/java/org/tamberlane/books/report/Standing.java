@@ -26,6 +26,7 @@ public record Standing(
         long awaitingNanoUsd,
         SortedMap<String, Long> leasedNanoUsdByRegion,
         long freeNanoUsd,
+        Refused refused,
         boolean spentByWriteOffs,
         long wins,
         BigInteger lifetimeChargedNanoUsd,

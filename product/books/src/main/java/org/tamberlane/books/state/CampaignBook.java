@@ -69,6 +69,8 @@ public final class CampaignBook extends Page {
     /** Of the days that have moved to the history since write-offs began to count. */
     private long finalLateWriteOffsNanoUsd;
 
+    private final UnspentBudgets unspent = new UnspentBudgets();
+
     CampaignBook(
             Timeline timeline,
             Zones zones,
@@ -264,7 +266,28 @@ public final class CampaignBook extends Page {
     }
 
     private long plusLateWriteOffs(long nanoUsd, Day day) {
-        return Math.min(nanoUsd + lateWriteOffsNanoUsd(day), Day.MOST_WRITE_OFFS_NANO_USD);
+        long ofDay = lateWriteOffsNanoUsd(day) + day.refused().earlierNanoUsd();
+        return Math.clamp(nanoUsd + ofDay, 0, Day.MOST_WRITE_OFFS_NANO_USD);
+    }
+
+    /** Takes from what a final day left of its budget. Returns false if that is too little, or not known. */
+    boolean takeUnspent(int epochDay, long nanoUsd) {
+        noteUnspent(day(epochDay));
+        return unspent.take(epochDay, nanoUsd);
+    }
+
+    void giveBackUnspent(int epochDay, long nanoUsd) {
+        noteUnspent(day(epochDay));
+        unspent.giveBack(epochDay, nanoUsd);
+    }
+
+    /** @param finalDay null if it has moved to the history */
+    private void noteUnspent(@Nullable Day finalDay) {
+        if (finalDay != null && timeline.format() >= Format.REFUSED_BILLS) {
+            unspent.note(
+                    finalDay.epochDay(),
+                    finalDay.budgetNanoUsd() - finalDay.chargedNanoUsd() - lateWriteOffsNanoUsd(finalDay));
+        }
     }
 
     /** See {@link Sums#freeNanoUsd}. */
@@ -414,12 +437,14 @@ public final class CampaignBook extends Page {
         days.removeFinal(
                 timeline.oldestStampMillis(), day -> accountsOf(day).findAny().isPresent(), (day, next) -> {
                     finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, day);
+                    noteUnspent(day);
                     long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
                     records.add(
                             history,
                             timeline.format(),
                             number(),
-                            new FinalDay(day.date(), day.budgetNanoUsd(), day.totalsByExchange(), skipped));
+                            new FinalDay(
+                                    day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped));
                 });
     }
 
@@ -435,12 +460,15 @@ public final class CampaignBook extends Page {
         out.record(days, (item, all) -> all.writeOrder(item))
                 .number(listedWallMillis)
                 .number(lifetimeCarries);
-        boolean hasMore = leftZoneName != null || recalledDay != 0;
+        boolean hasMore = leftZoneName != null || recalledDay != 0 || !unspent.isEmpty();
         if (finalLateWriteOffsNanoUsd > 0 || hasMore) {
             out.number(finalLateWriteOffsNanoUsd);
         }
         if (hasMore) {
             out.number(recalledDay).text(Objects.requireNonNullElse(leftZoneName, ""));
+        }
+        if (!unspent.isEmpty()) {
+            out.record(unspent, (item, each) -> each.write(item));
         }
     }
 
@@ -470,6 +498,9 @@ public final class CampaignBook extends Page {
             book.recalledDay = in.index();
             String left = in.text();
             book.leftZoneName = left.isEmpty() ? null : left;
+        }
+        if (in.more()) {
+            in.recordInto(book.unspent::read);
         }
         return book;
     }

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -32,8 +33,7 @@ public final class Day {
     /** What corrections took back from wins that this day does not pay for. Reports subtract it, and its budget does not. */
     final ExchangeTotals credits = new ExchangeTotals();
 
-    /** The prices of the {@link RefusedBills} that count on this day. */
-    private long refusedNanoUsd;
+    private Refused refused = Refused.NONE;
 
     long endMillis;
     private long budgetNanoUsd;
@@ -156,6 +156,10 @@ public final class Day {
         return all;
     }
 
+    public Refused refused() {
+        return refused;
+    }
+
     /** Whether nothing is held, and any further notice would be past the horizon. */
     public boolean isFinal(long oldestStampMillis) {
         return lastStampMillis < oldestStampMillis && heldNanoUsd() == 0 && !awaited;
@@ -202,21 +206,28 @@ public final class Day {
         sharedNanoUsd = nanoUsd;
     }
 
-    void addRefused(long nanoUsd) {
-        refusedNanoUsd =
-                Math.clamp(refusedNanoUsd + Math.min(nanoUsd, MOST_WRITE_OFFS_NANO_USD), 0, MOST_WRITE_OFFS_NANO_USD);
+    void addRefused(long nanoUsd, long earlierNanoUsd) {
+        refused = new Refused(
+                Math.max(0, boundedSum(refused.nanoUsd(), nanoUsd)),
+                boundedSum(refused.earlierNanoUsd(), earlierNanoUsd));
         sumLateWriteOffs();
+    }
+
+    private static long boundedSum(long nanoUsd, long moreNanoUsd) {
+        long most = MOST_WRITE_OFFS_NANO_USD;
+        return Math.clamp(nanoUsd + Math.clamp(moreNanoUsd, -most, most), -most, most);
     }
 
     /** Whether any win counts on it. */
     boolean hasBills() {
-        return totals.size() > 0 || refusedNanoUsd > 0;
+        return totals.size() > 0 || !refused.equals(Refused.NONE);
     }
 
     /** Must follow each change of what its totals show as written off for lateness. */
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        BigInteger late = all.afterLossNanoUsd().add(all.afterWindowNanoUsd()).add(BigInteger.valueOf(refusedNanoUsd));
+        BigInteger late =
+                all.afterLossNanoUsd().add(all.afterWindowNanoUsd()).add(BigInteger.valueOf(refused.nanoUsd()));
         sums.rows.set(
                 row,
                 Sums.LATE_WRITE_OFFS,
@@ -236,9 +247,9 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        if (credits.size() > 0 || refusedNanoUsd > 0) {
+        if (credits.size() > 0 || !refused.equals(Refused.NONE)) {
             Totals.writeByExchange(out, credits.toMap());
-            out.number(refusedNanoUsd);
+            refused.write(out);
         }
     }
 
@@ -262,7 +273,8 @@ public final class Day {
         day.planMark = in.more() ? in.optional(PlanMark::read) : null;
         if (in.more()) {
             Totals.readByExchange(in).forEach(day.credits::add);
-            day.addRefused(in.more() ? in.amount() : 0);
+            day.refused = Refused.read(in);
+            day.sumLateWriteOffs();
         }
         return day;
     }

@@ -8,7 +8,8 @@ import org.tamberlane.escrow.wire.NoticeFields;
 
 /**
  * The wins that were refused as past the horizon, and are not on record. Their exchange bills them all the same, so each
- * counts once against its budgets before any more is granted, as a late write-off does.
+ * counts once against its budgets before any more is granted, as a late write-off does. If its day is final, it takes
+ * what that day left unspent, or else some of today's budget, so that no delay of notices makes a bill free.
  */
 final class RefusedBills {
     private final Timeline timeline;
@@ -29,19 +30,34 @@ final class RefusedBills {
             return;
         }
         RecordedWin before = known.refused(notice);
-        if (before == null || (before.isRepricedBy(notice) && takeBack(before, book))) {
-            Day day = ofBid == null ? book.today() : ofBid;
-            RecordedWin bill = RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
-            known.putRefused(notice, bill);
-            count(book, day, bill.priceNanoUsd());
+        if (before != null && !before.isRepricedBy(notice)) {
+            return;
         }
+        book.beforeChange();
+        if (before != null) {
+            takeBack(before, book);
+        }
+        long price = RecordedWin.priceNanoUsd(notice);
+        int paidBy = notice.day();
+        if (ofBid != null) {
+            ofBid.addRefused(price, 0);
+        } else if (book.takeUnspent(notice.day(), price)) {
+            book.today().addRefused(0, price);
+        } else {
+            book.today().addRefused(price, 0);
+            paidBy = book.today().epochDay();
+        }
+        known.putRefused(notice, RecordedWin.of(notice, paidBy, 0, Timing.AFTER_WINDOW));
+        book.copyToSums();
     }
 
     /** Must come before a win goes on record, since its record then counts. */
     void withdraw(NoticeFields notice, CampaignBook book) {
         RecordedWin before = concerns(notice) ? known.refused(notice) : null;
         if (before != null) {
-            var _ = takeBack(before, book);
+            book.beforeChange();
+            takeBack(before, book);
+            book.copyToSums();
         }
     }
 
@@ -49,18 +65,14 @@ final class RefusedBills {
         return notice.stampMillis() < timeline.oldestStampMillis() && timeline.format() >= Format.REFUSED_BILLS;
     }
 
-    /** Returns false if its day has moved to the history, unless it counted for nothing. */
-    private static boolean takeBack(RecordedWin bill, CampaignBook book) {
+    /** A final day's line can't change, so today's shows the difference. */
+    private void takeBack(RecordedWin bill, CampaignBook book) {
         Day day = book.day(bill.day());
-        if (day != null) {
-            count(book, day, -bill.priceNanoUsd());
+        if (day != null && !day.isFinal(timeline.oldestStampMillis())) {
+            day.addRefused(-bill.priceNanoUsd(), 0);
+        } else {
+            book.today().addRefused(0, -bill.priceNanoUsd());
+            book.giveBackUnspent(bill.day(), bill.priceNanoUsd());
         }
-        return day != null || bill.priceNanoUsd() == 0;
-    }
-
-    private static void count(CampaignBook book, Day day, long nanoUsd) {
-        book.beforeChange();
-        day.addRefused(nanoUsd);
-        book.copyToSums();
     }
 }

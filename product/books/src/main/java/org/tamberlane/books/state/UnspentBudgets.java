@@ -1,0 +1,75 @@
+package org.tamberlane.books.state;
+
+import java.util.Arrays;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** What a campaign's last final days left of their budgets, for those of their wins that are refused later. */
+final class UnspentBudgets {
+    private static final int DAYS = 7;
+    private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final long[] NONE = {};
+
+    private int newestDay;
+
+    /** The newest day's first. It is negative where the bills passed the budget. */
+    private long[] nanoUsdByAge = NONE;
+
+    /** Takes what a final day has left, unless that is known. */
+    void note(int epochDay, long nanoUsd) {
+        if (isEmpty() || epochDay > newestDay) {
+            long[] later = new long[DAYS];
+            Arrays.fill(later, UNKNOWN);
+            long shift = (long) epochDay - newestDay;
+            if (!isEmpty() && shift < DAYS) {
+                System.arraycopy(nanoUsdByAge, 0, later, (int) shift, DAYS - (int) shift);
+            }
+            nanoUsdByAge = later;
+            newestDay = epochDay;
+        }
+        if (covers(epochDay) && nanoUsdByAge[newestDay - epochDay] == UNKNOWN) {
+            nanoUsdByAge[newestDay - epochDay] = nanoUsd;
+        }
+    }
+
+    /** Returns false, and takes nothing, unless the day is known to have that much left. */
+    boolean take(int epochDay, long nanoUsd) {
+        if (!covers(epochDay) || nanoUsdByAge[newestDay - epochDay] < nanoUsd) {
+            return false;
+        }
+        nanoUsdByAge[newestDay - epochDay] -= nanoUsd;
+        return true;
+    }
+
+    /** For an amount that counted against the day, before it was final or since. */
+    void giveBack(int epochDay, long nanoUsd) {
+        if (covers(epochDay) && nanoUsdByAge[newestDay - epochDay] != UNKNOWN) {
+            nanoUsdByAge[newestDay - epochDay] += nanoUsd;
+        }
+    }
+
+    boolean isEmpty() {
+        return nanoUsdByAge.length == 0;
+    }
+
+    void write(WireWriter out) {
+        out.number(newestDay);
+        for (long nanoUsd : nanoUsdByAge) {
+            out.flag(nanoUsd != UNKNOWN).number(nanoUsd == UNKNOWN ? 0 : nanoUsd);
+        }
+    }
+
+    void read(WireReader in) {
+        newestDay = (int) in.number();
+        nanoUsdByAge = new long[DAYS];
+        for (int age = 0; age < DAYS; age++) {
+            boolean known = in.flag();
+            long nanoUsd = in.number();
+            nanoUsdByAge[age] = known ? nanoUsd : UNKNOWN;
+        }
+    }
+
+    private boolean covers(int epochDay) {
+        return epochDay <= newestDay && (long) newestDay - epochDay < nanoUsdByAge.length;
+    }
+}
