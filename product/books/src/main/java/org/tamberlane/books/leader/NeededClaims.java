@@ -2,13 +2,17 @@ package org.tamberlane.books.leader;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
@@ -48,17 +52,22 @@ final class NeededClaims {
      * it at another bidder. An account stays listed, so that the claims have stood without a break.
      */
     private Claims cutDown(Claims claims) {
-        Map<AccountId, Long> settledNanoUsd = new HashMap<>();
+        List<Claim> largest = new ArrayList<>(claims.largest());
+        Map<AccountId, NavigableMap<Long, Integer>> placesByStamp = new HashMap<>();
+        for (int place = 0; place < largest.size(); place++) {
+            Claim claim = largest.get(place);
+            placesByStamp.computeIfAbsent(claim.account(), _ -> new TreeMap<>()).put(claim.fromStampMillis(), place);
+        }
         for (Bid bid : claims.bids()) {
             if (state.isSettled(bid)) {
-                settledNanoUsd.merge(AccountId.of(bid), bid.reservedNanoUsd(), Claim::sum);
+                var place = placesByStamp
+                        .getOrDefault(AccountId.of(bid), Collections.emptyNavigableMap())
+                        .floorEntry(bid.stampMillis());
+                if (place != null) {
+                    largest.set(place.getValue(), largest.get(place.getValue()).less(bid.reservedNanoUsd()));
+                }
             }
         }
-        List<Claim> largest = claims.largest().stream()
-                .map(claim -> new Claim(
-                        claim.account(),
-                        Math.max(0, claim.nanoUsd() - settledNanoUsd.getOrDefault(claim.account(), 0L))))
-                .toList();
         BitSet existing = claims.otherCampaigns().get(0, state.campaigns().size());
         List<ClaimGroup> groups =
                 claims.groups().stream().map(this::withExistingCampaigns).toList();

@@ -21,9 +21,15 @@ final class ClaimSums {
     private final List<Claims> withOthers = new ArrayList<>();
     private final Int2LongOpenHashMap othersByCampaign = new Int2LongOpenHashMap();
 
-    ClaimSums(List<Claims> all) {
+    /** No period of this stamp or a later one has closed, so claims for such bids ask nothing yet. */
+    final long openFromMillis;
+
+    ClaimSums(List<Claims> all, long openFromMillis) {
+        this.openFromMillis = openFromMillis;
         for (Claims claims : all) {
-            claims.largest().forEach(claim -> listed.mergeLong(claim.account(), claim.nanoUsd(), Claim::sum));
+            claims.largest().stream()
+                    .filter(claim -> claim.fromStampMillis() == 0 || claim.fromStampMillis() < openFromMillis)
+                    .forEach(claim -> listed.mergeLong(claim.account(), claim.nanoUsd(), Claim::sum));
             for (ClaimGroup group : claims.groups()) {
                 groups.computeIfAbsent(new Key(group.brokerLease(), group.generation()), _ -> new ArrayList<>())
                         .add(group);

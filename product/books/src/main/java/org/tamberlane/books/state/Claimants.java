@@ -128,9 +128,11 @@ final class Claimants {
         if (byTaker.isEmpty()) {
             return 0;
         }
-        if (sums == null) {
+        long openFromMillis =
+                timeline.closesAhead() ? Long.MAX_VALUE : timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
+        if (sums == null || sums.openFromMillis != openFromMillis) {
             sums = new ClaimSums(
-                    byTaker.values().stream().map(claimant -> claimant.claims).toList());
+                    byTaker.values().stream().map(claimant -> claimant.claims).toList(), openFromMillis);
         }
         return sums.nanoUsd(account);
     }

@@ -225,7 +225,7 @@ public sealed interface Message {
      *
      * @param taker as in those wins' {@link Custody}
      * @param stampMillis about the newest that the bidder has heard, so the claims of one that has gone deaf expire
-     * @param largest at most {@link #MOST_LISTED} accounts, which include the largest
+     * @param largest at most {@link #MOST_LISTED}, which include the largest accounts'. One account may have several
      * @param otherCampaigns those of the accounts that are neither listed nor in a group
      * @param otherNanoUsd the most that is claimed in any of those accounts
      * @param bids up to {@link #MOST_LISTED} of those that {@code largest} sums, so that the leader can leave out the

@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.notice;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
@@ -44,11 +46,43 @@ final class ClaimSummary {
                 shard,
                 taker,
                 stampMillis,
-                List.copyOf(listed),
+                format >= Format.DATED_CLAIMS ? dated(listed, due, mostListed) : List.copyOf(listed),
                 otherCampaigns,
                 otherCampaigns.isEmpty() ? 0 : others.getFirst().nanoUsd(),
                 names(listed, due, mostListed),
                 grouped ? groups(others, GROUP_ITEMS * mostListed) : List.of());
+    }
+
+    /** Splits each claim by its bids' periods. Long messages go less often, so that may fill only half the list. */
+    private static List<Claim> dated(List<Claim> listed, Due due, int mostListed) {
+        int mostParts = Math.max(1, mostListed / 2 / Math.max(1, listed.size()));
+        List<Claim> dated = new ArrayList<>();
+        for (Claim claim : listed) {
+            List<Claim> parts = byPeriod(claim, due);
+            parts.stream()
+                    .gather(Gatherers.windowFixed(Math.ceilDiv(parts.size(), mostParts)))
+                    .forEach(run -> dated.add(new Claim(
+                            claim.account(),
+                            run.stream().mapToLong(Claim::nanoUsd).reduce(0, Claim::sum),
+                            run.getFirst().fromStampMillis())));
+        }
+        return dated;
+    }
+
+    /** Oldest first. */
+    private static List<Claim> byPeriod(Claim claim, Due due) {
+        Long2LongSortedMap open = due.openByAccount().get(claim.account());
+        if (open == null) {
+            return List.of(claim);
+        }
+        List<Claim> parts = new ArrayList<>();
+        long undated = claim.nanoUsd() - open.values().longStream().reduce(0, Claim::sum);
+        if (undated > 0) {
+            parts.add(new Claim(claim.account(), undated));
+        }
+        open.long2LongEntrySet()
+                .forEach(each -> parts.add(new Claim(claim.account(), each.getLongValue(), each.getLongKey())));
+        return parts;
     }
 
     /** The smallest accounts' first. */

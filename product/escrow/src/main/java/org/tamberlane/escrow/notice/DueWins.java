@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.notice;
 
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,9 +31,19 @@ final class DueWins {
 
     private static final int MOST_BIDS = 20_000;
 
-    /** What some wins have reserved, and those of their bids that claims may name. */
-    record Due(Map<AccountId, Long> nanoUsdByAccount, Map<AccountId, List<Bid>> bidsByAccount) {
-        static final Due NONE = new Due(Map.of(), Map.of());
+    /** That of the ledger's periods. */
+    private static final long PERIOD_MILLIS = 5_000;
+
+    /**
+     * What some wins have reserved, and those of their bids that claims may name.
+     *
+     * @param openByAccount the parts of some accounts' amounts that lie in open periods, by the start of each
+     */
+    record Due(
+            Map<AccountId, Long> nanoUsdByAccount,
+            Map<AccountId, List<Bid>> bidsByAccount,
+            Map<AccountId, Long2LongSortedMap> openByAccount) {
+        static final Due NONE = new Due(Map.of(), Map.of(), Map.of());
     }
 
     /** The repeats of a notice count once. */
@@ -82,6 +94,9 @@ final class DueWins {
                 Due due = of(win.taker());
                 var account = new AccountId(Terms.brokerLease(win.lease()), win.campaign(), win.generation());
                 due.nanoUsdByAccount.merge(account, win.reservedNanoUsd(), Claim::sum);
+                if (win.stampMillis() >= openFromMillis) {
+                    date(due.openByAccount, account);
+                }
                 if (bids < MOST_BIDS) {
                     keepBid(due.bidsByAccount.computeIfAbsent(account, _ -> new ArrayList<>()));
                 }
@@ -100,6 +115,15 @@ final class DueWins {
         return byTaker;
     }
 
+    private void date(Map<AccountId, Long2LongSortedMap> openByAccount, AccountId account) {
+        if (openByAccount.size() < Claims.MOST_LISTED || openByAccount.containsKey(account)) {
+            openByAccount
+                    .computeIfAbsent(account, _ -> new Long2LongAVLTreeMap())
+                    .mergeLong(
+                            win.stampMillis() - win.stampMillis() % PERIOD_MILLIS, win.reservedNanoUsd(), Claim::sum);
+        }
+    }
+
     private void keepBid(List<Bid> ofAccount) {
         if (bids < Claims.MOST_LISTED || ofAccount.size() < FEW_BIDS) {
             ofAccount.add(win.notice().bid().forLoss());
@@ -108,6 +132,6 @@ final class DueWins {
     }
 
     private Due of(long taker) {
-        return byTaker.computeIfAbsent(taker, _ -> new Due(new HashMap<>(), new HashMap<>()));
+        return byTaker.computeIfAbsent(taker, _ -> new Due(new HashMap<>(), new HashMap<>(), new HashMap<>()));
     }
 }

@@ -133,6 +133,9 @@ public final class Format {
     /** Claims bound the accounts that they don't list by lease, generation and size. */
     public static final int GROUPED_CLAIMS = 6;
 
+    /** A claim says how old its bids may be, and keeps no money before their period closes. */
+    public static final int DATED_CLAIMS = 6;
+
     /** Forfeited money has a stamp of its own, so that it waits for no later window. */
     public static final int DATED_FORFEITS = 6;
 

@@ -241,9 +241,12 @@ public final class Parts {
                 .number(account.campaign())
                 .number(account.generation())
                 .number(claim.nanoUsd());
+        if (out.has(Format.DATED_CLAIMS) && claim.fromStampMillis() > 0) {
+            out.number(claim.fromStampMillis());
+        }
     }
 
     private static Claim readClaim(WireReader in) {
-        return new Claim(new AccountId(in.amount(), in.index(), in.index()), in.amount());
+        return new Claim(new AccountId(in.amount(), in.index(), in.index()), in.amount(), in.more() ? in.amount() : 0);
     }
 }

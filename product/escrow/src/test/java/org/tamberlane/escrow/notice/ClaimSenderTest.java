@@ -45,7 +45,7 @@ class ClaimSenderTest {
         assertThat(sent).isEmpty();
 
         tickAt(1_000);
-        assertThat(sent.getLast().largest()).containsExactly(new Claim(new AccountId(1, 5, 1), 2 * 105));
+        assertThat(sent.getLast().largest()).containsExactly(new Claim(new AccountId(1, 5, 1), 2 * 105, NEARLY_DUE));
 
         acknowledge();
         for (int second = 2; second < 60; second++) {
@@ -60,6 +60,16 @@ class ClaimSenderTest {
         tickAt(1_000);
 
         assertThat(sent.getLast().largest()).extracting(Claim::nanoUsd).containsExactly(106L, 105L);
+    }
+
+    @Test
+    void eachPartOfAClaimSaysHowOldItsBidsAre() {
+        take(List.of(win(1, 5, 999_000), win(2, 5, NEARLY_DUE), win(3, 5, 996_000)));
+        tickAt(1_000);
+
+        var account = new AccountId(1, 5, 1);
+        assertThat(sent.getLast().largest())
+                .containsExactly(new Claim(account, 105, NEARLY_DUE), new Claim(account, 210, 995_000));
     }
 
     @Test

@@ -3,9 +3,11 @@ package org.tamberlane.escrow.notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +25,7 @@ import org.tamberlane.escrow.wire.Wire;
 class ClaimSummaryTest {
     private static final int MOST_LISTED = 8;
 
-    private final Due due = new Due(new HashMap<>(), new HashMap<>());
+    private final Due due = new Due(new HashMap<>(), new HashMap<>(), new HashMap<>());
 
     @ParameterizedTest
     @ValueSource(ints = {20, 300, 40_000})
@@ -60,6 +62,23 @@ class ClaimSummaryTest {
         Map<AccountId, Long> claimed = claimed(summarise(300, Format.NEWEST));
 
         expectToFail(() -> assertThat(claimed).isEqualTo(due.nanoUsdByAccount()));
+    }
+
+    @Test
+    void anAccountsPeriodsAreJoinedUnderTheOldestStampWhereThereIsNoRoomForEach() {
+        var account = new AccountId(1, 0, 1);
+        due.nanoUsdByAccount().put(account, 80L);
+        var open = new Long2LongAVLTreeMap();
+        LongStream.rangeClosed(1, 7).forEach(period -> open.put(period * 5_000, 10));
+        due.openByAccount().put(account, open);
+
+        assertThat(summarise(0, Format.NEWEST).largest())
+                .containsExactly(
+                        new Claim(account, 20),
+                        new Claim(account, 20, 10_000),
+                        new Claim(account, 20, 20_000),
+                        new Claim(account, 20, 30_000));
+        assertThat(summarise(0, 5).largest()).containsExactly(new Claim(account, 80));
     }
 
     @Test
