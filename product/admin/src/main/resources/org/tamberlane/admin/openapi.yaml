@@ -650,7 +650,7 @@ components:
             properties:
               code:
                 enum: [paused, archived, not_started, ended, outside_hours, shown_too_late, budget_too_small, total_budget_spent,
-                  daily_budget_spent, budget_written_off, budget_held, restored, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders]
+                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders]
               detail: {type: string}
         since: {$ref: "#/components/schemas/Time", description: "The start of its day, or of this node if that is later"}
         warnings: {$ref: "#/components/schemas/Warnings"}

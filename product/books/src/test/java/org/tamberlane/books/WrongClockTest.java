@@ -11,9 +11,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.SteadyClock;
+import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.wire.Format;
 
 /** A majority of wrong clocks destroys nothing, and the date comes back with them. */
@@ -159,14 +166,78 @@ class WrongClockTest {
         expectToFail(() -> assertThat(story.spend().day()).isEqualTo("2026-12-04"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {NEXT_YEAR, "2027-01-05T00:30:00Z"})
+    void aFalseDateGetsOnlyWhatTheRealDayHasLeftAndTheRealDayThenNoMore(String falseTime) {
+        Story.Holder first = story.holder().want(4);
+        IntStream.range(0, 4).forEach(_ -> story.win(first.bid(), 1));
+        story.pass(1_000, first);
+        story.wall(falseTime);
+        story.pass(6_000);
+        assertThat(grantAt(AGAIN)).isEqualTo(6);
+        story.restart();
+        assertThat(story.books.reports().standing(Story.ID).orElseThrow())
+                .matches(standing -> standing.freeNanoUsd() == 0 && standing.limitedByOtherDates());
+
+        story.wall(AGAIN);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        assertThat(grantAt(AGAIN)).isZero();
+    }
+
     @Test
-    void aMajoritysLeapStillOpensASecondBudget() {
+    void thatHoldsOnceTheRealDayIsFinalAndEndsWithIt() {
+        story.win(story.holder().want(1).bid(), 1);
+        story.wall(NEXT_YEAR);
+        story.pass(7_200_000);
+        story.wall("2028-01-05T12:00:00Z");
+        story.put(Story.campaign(20));
+        assertThat(story.book().recentDays()).noneMatch(day -> day.date().getYear() == 2027);
+        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(9);
+
+        story.wall("2027-01-04T14:00:00Z");
+        assertThat(grantAt("2027-01-04T14:00:00Z")).isZero();
+        story.pass(120_000);
+        story.wall("2027-01-05T00:01:00Z");
+        assertThat(grantAt("2027-01-05T00:01:00Z")).isEqualTo(20);
+    }
+
+    @Test
+    void oneClockOutsideTheLedgerThatHasReachedTheDateOpensItsWholeBudget() {
         Story.Holder first = story.holder().want(10);
         IntStream.range(0, 10).forEach(_ -> story.win(first.bid(), 1));
         story.wall(NEXT_YEAR);
         story.pass(6_000);
-        Story.Holder second = story.holder().want(10);
-        expectToFail(() -> assertThat(second.granted).isZero());
+
+        assertThat(grantAt(AGAIN)).isZero();
+        assertThat(grantAt(NEXT_YEAR)).isEqualTo(10);
+    }
+
+    /** For nothing then tells a leap from an outage. */
+    @Test
+    void soALeapThatABrokersClockSharesStillOpensASecondBudget() {
+        Story.Holder first = story.holder().want(10);
+        IntStream.range(0, 10).forEach(_ -> story.win(first.bid(), 1));
+        story.wall(NEXT_YEAR);
+        story.pass(6_000);
+        long granted = grantAt(NEXT_YEAR);
+        expectToFail(() -> assertThat(granted).isZero());
+    }
+
+    /** The dollars that the pacer gives a new broker, which wants any amount and whose clock has this time. */
+    private long grantAt(String time) {
+        var pacer = new DemandPacer();
+        long lease = story.holder().lease;
+        var want = new Report(0, story.book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            story.pass(100);
+            ShardState state = story.books.state();
+            pacer.review(state).forEach(story::apply);
+            Renewal renewal = new Renewal(
+                            0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of())
+                    .seenAt(Instant.parse(time).toEpochMilli());
+            story.apply(new Command.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
+        }
+        return story.books.state().lease(lease).heldNanoUsd().longValueExact() / DOLLAR;
     }
 
     @Test

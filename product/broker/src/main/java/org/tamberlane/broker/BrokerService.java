@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.broker.Broker;
+import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
@@ -69,7 +70,7 @@ final class BrokerService implements Service {
                 self.region(),
                 node.fleet().shards(),
                 () -> node.fleet().ledgers().stream().map(LedgerConfig::name).toList(),
-                ledgers,
+                Outbox.withClock(ledgers, System::currentTimeMillis),
                 bidders,
                 random,
                 System.nanoTime());

@@ -30,14 +30,17 @@ import org.tamberlane.simulator.world.Observer;
 
 /**
  * Most of the ledger's wall clocks leap ahead for a while, and some nodes may start on them. Nothing may be lost, the
- * date must come back by itself, and a flight must go on. A real outage of days must then start the right day.
+ * date must come back by itself, a flight must go on, and the day must not bill two budgets. A real outage of days must then start the right day.
  */
 final class WrongDateScript extends Script implements Observer {
     private static final String ID = "in-flight";
+    private static final String SMALL = "small";
+    private static final long SMALL_BIDS = 100;
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RECOVERY_MILLIS = 60_000;
 
     private final SortedMap<LocalDate, Long> chargedByDay = new TreeMap<>();
+    private long smallBids;
 
     WrongDateScript(Setup setup) {
         super(setup, layout(setup));
@@ -70,11 +73,16 @@ final class WrongDateScript extends Script implements Observer {
                 usual.pacing(),
                 usual.version()));
         scheduler.every(0, 200, () -> dice.pick(world.bidders()).bid(ID));
+        operator.put(campaign(SMALL, "10", "1"));
+        scheduler.every(0, 200, () -> world.bidders().getFirst().bid(SMALL));
         scheduler.every(0, 7_000, world.shards().getFirst().store()::capture);
         scheduler.runFor(5_000);
 
         leapAndComeBack();
         awaitTheRightDate();
+        if (smallBids > SMALL_BIDS) {
+            throw new Violation("one real day paid for %d bids, and its budget for %d", smallBids, SMALL_BIDS);
+        }
 
         long days = dice.between(1, 20);
         trace("everything stops for " + days + " days");
@@ -124,7 +132,8 @@ final class WrongDateScript extends Script implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
-        dice.pick(world.bidders())
+        smallBids += campaign.equals(SMALL) ? 1 : 0;
+        (campaign.equals(SMALL) ? world.bidders().getFirst() : dice.pick(world.bidders()))
                 .take(new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), world.wallMillis()), outcome -> {
                     if (outcome == NoticeOutcome.GONE) {
                         throw new Violation("the prompt win of %s was refused", bid.id());
@@ -134,7 +143,9 @@ final class WrongDateScript extends Script implements Observer {
 
     @Override
     public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
-        wins.forEach(row -> chargedByDay.merge(row.day(), row.chargedNanoUsd(), Long::sum));
+        wins.stream()
+                .filter(row -> row.campaign().equals(ID))
+                .forEach(row -> chargedByDay.merge(row.day(), row.chargedNanoUsd(), Long::sum));
         tally.add(Figure.WINS, wins.size());
         long aheadMillis = books.state().timeline().reachedWallMillis() - world.wallMillis();
         if (aheadMillis > TimeChecks.WALL_SKEW_MILLIS) {

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Outbox;
 
 /** A process around the real {@link Broker}. */
 public final class BrokerNode extends Node {
@@ -25,7 +26,7 @@ public final class BrokerNode extends Node {
                 regionName(),
                 world.layout().shards(),
                 world.shards().getFirst()::members,
-                this::send,
+                Outbox.withClock(this::send, world::wallMillis),
                 this::send,
                 world.random().split(),
                 clockNanos());

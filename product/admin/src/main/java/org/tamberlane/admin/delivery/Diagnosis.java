@@ -111,7 +111,12 @@ final class Diagnosis {
             obstacles.add(new Obstacle(
                     "budget_written_off", "The rest of its budget went to wins that an exchange billed too late."));
         } else if (standing.freeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
-            obstacles.add(new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
+            obstacles.add(
+                    standing.limitedByOtherDates()
+                            ? new Obstacle(
+                                    "wrong_date",
+                                    "The rest of its budget was bid under another date, since the ledger's clocks are or were ahead.")
+                            : new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
         }
     }
 

@@ -21,6 +21,7 @@ import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.lease.KnownEpoch;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.token.KeyFrame;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -82,7 +83,7 @@ public final class Uplink implements AutoCloseable {
                     self.name(),
                     self.region(),
                     names,
-                    this::send,
+                    Outbox.withClock(this::send, System::currentTimeMillis),
                     listenerByShard.apply(shard),
                     random,
                     nowNanos);

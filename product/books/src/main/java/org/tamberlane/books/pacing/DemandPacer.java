@@ -47,7 +47,7 @@ public final class DemandPacer implements Pacer {
     /** When a campaign needs another turn. */
     private enum Need {
         SOON,
-        /** Only its pacing holds it back. */
+        /** Only its pacing, or a wrong date, holds it back. */
         LATER,
         /** When its books change, or its scarcity ends. */
         ON_CHANGE,
@@ -107,7 +107,7 @@ public final class DemandPacer implements Pacer {
                 continue;
             }
             long roomNanoUsd =
-                    Math.min(book.freeNanoUsd(book.today()), limit(book, state).roomNanoUsd());
+                    Math.min(book.grantableNanoUsd(), limit(book, state).roomNanoUsd());
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else if (account == null) {
@@ -222,7 +222,7 @@ public final class DemandPacer implements Pacer {
 
     private Need divide(CampaignBook book, Note note, ShardState state, List<Command> marks) {
         Throttle.Limit limit = limit(book, state);
-        long free = book.freeNanoUsd(book.today());
+        long free = book.grantableNanoUsd();
         long room = Math.min(free, limit.roomNanoUsd());
         long largeRoom = Math.min(free, limit.largeRoomNanoUsd());
         long large = book.leastLargeWantNanoUsd();
@@ -265,6 +265,10 @@ public final class DemandPacer implements Pacer {
             standingBids.delayRise(book, state.timeline());
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
             return Need.SOON;
+        }
+        if (book.isLimitedByOtherDates()) {
+            // The clocks can end that, with no change of its books.
+            return Need.LATER;
         }
         if (scarce && urgent > free && free < bid) {
             return Need.MONEY;

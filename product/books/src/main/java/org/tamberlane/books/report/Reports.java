@@ -149,9 +149,10 @@ public final class Reports {
                 today.chargedNanoUsd(),
                 awaiting,
                 leasedByRegion,
-                book.freeNanoUsd(today),
+                book.grantableNanoUsd(),
                 today.refused(),
                 book.isSpentByWriteOffs(),
+                book.isLimitedByOtherDates(),
                 wins,
                 book.exactLifetimeChargedNanoUsd(),
                 book.refusedNotices());

@@ -13,6 +13,7 @@ import java.util.SortedMap;
  * @param leasedNanoUsdByRegion granted to brokers, and not yet reported as bid
  * @param freeNanoUsd what the daily and total budgets still allow to be granted
  * @param spentByWriteOffs whether late write-offs leave a budget too little for a bid, whatever held money returns
+ * @param limitedByOtherDates whether less is free because wrong clocks have opened several dates in one real day
  * @param refusedNotices win notices that came past the horizon, over all days
  */
 public record Standing(
@@ -28,6 +29,7 @@ public record Standing(
         long freeNanoUsd,
         Refused refused,
         boolean spentByWriteOffs,
+        boolean limitedByOtherDates,
         long wins,
         BigInteger lifetimeChargedNanoUsd,
         long refusedNotices) {}

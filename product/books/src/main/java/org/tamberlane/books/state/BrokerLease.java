@@ -33,6 +33,9 @@ public final class BrokerLease {
     /** The newest stamp that the holder may have bid under. */
     long newestStampMillis;
 
+    /** As its last renewal gave it. */
+    long wallMillis;
+
     boolean ended;
 
     private int[] newestByCampaign = {};
@@ -197,6 +200,9 @@ public final class BrokerLease {
     void write(WireWriter out) {
         out.number(id).number(renewedMillis).number(sequence).number(newestStampMillis);
         out.flag(ended).text(holder).text(region).number(key);
+        if (wallMillis > 0) {
+            out.number(wallMillis);
+        }
     }
 
     static BrokerLease read(WireReader in, Accounts accounts) {
@@ -212,6 +218,7 @@ public final class BrokerLease {
         lease.sequence = sequence;
         lease.newestStampMillis = newestStampMillis;
         lease.ended = ended;
+        lease.wallMillis = in.more() ? in.amount() : 0;
         return lease;
     }
 }

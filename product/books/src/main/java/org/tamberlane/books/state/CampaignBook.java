@@ -69,7 +69,7 @@ public final class CampaignBook extends Page {
     /** Of the days that have moved to the history since write-offs began to count. */
     private long finalLateWriteOffsNanoUsd;
 
-    private final UnspentBudgets unspent = new UnspentBudgets();
+    final UnspentBudgets unspent = new UnspentBudgets();
 
     CampaignBook(
             Timeline timeline,
@@ -293,6 +293,16 @@ public final class CampaignBook extends Page {
     /** See {@link Sums#freeNanoUsd}. */
     public long freeNanoUsd(Day day) {
         return sums.freeNanoUsd(row, day.row());
+    }
+
+    /** What may be granted now: today's free money, as far as the {@link RealDay} has any left. */
+    public long grantableNanoUsd() {
+        return Math.min(freeNanoUsd(today()), RealDay.leftNanoUsd(this, timeline));
+    }
+
+    /** Whether that is less than today's free money. */
+    public boolean isLimitedByOtherDates() {
+        return RealDay.leftNanoUsd(this, timeline) < freeNanoUsd(today());
     }
 
     long uncommittedNanoUsd(Day day) {

@@ -48,6 +48,11 @@ final class Days {
         return tomorrow == null ? today : tomorrow;
     }
 
+    /** The one with the latest date. */
+    Day last() {
+        return byDate.getLast();
+    }
+
     List<Day> all() {
         return Collections.unmodifiableList(byDate);
     }

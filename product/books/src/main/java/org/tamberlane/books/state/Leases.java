@@ -75,6 +75,10 @@ final class Leases {
         lease.acknowledge(Math.min(renewal.lastReply(), lease.sequence));
         lease.sequence = renewal.sequence();
         lease.renewedMillis = timeline.ledgerMillis();
+        if (timeline.format() >= Format.WITNESSED_DATES) {
+            lease.wallMillis = renewal.wallMillis();
+            hearClocks();
+        }
         boolean sound = merge(lease, renewal.reports());
         if (!sound || renewal.closing()) {
             end(lease, !sound);
@@ -137,6 +141,15 @@ final class Leases {
     void read(WireReader in) {
         nextId = in.amount();
         in.records(item -> BrokerLease.read(item, accounts)).forEach(lease -> byId.put(lease.id(), lease));
+        hearClocks();
+    }
+
+    private void hearClocks() {
+        long latestMillis = 0;
+        for (BrokerLease lease : byId.values()) {
+            latestMillis = Math.max(latestMillis, lease.ended ? 0 : lease.wallMillis);
+        }
+        timeline.witnessedMillis = latestMillis;
     }
 
     /** Takes an account of a snapshot. Its grant is sent again, in case the holder never heard it. */
@@ -201,6 +214,7 @@ final class Leases {
     /** @param restIsUsed it ends without the holder's word, so all that it still had counts as used */
     private void end(BrokerLease lease, boolean restIsUsed) {
         lease.ended = true;
+        hearClocks();
         lease.acknowledge(lease.sequence);
         for (int account : lease.rows().toIntArray()) {
             long rest = accounts.unspentNanoUsd(account);

@@ -32,6 +32,11 @@ final class UnspentBudgets {
         }
     }
 
+    /** Any amount, for a day that is not known. */
+    long leftNanoUsd(int epochDay) {
+        return isKnown(epochDay) ? nanoUsdByAge[newestDay - epochDay] : Long.MAX_VALUE;
+    }
+
     /** Returns false, and takes nothing, unless the day is known to have that much left. */
     boolean take(int epochDay, long nanoUsd) {
         if (!covers(epochDay) || nanoUsdByAge[newestDay - epochDay] < nanoUsd) {
@@ -43,7 +48,7 @@ final class UnspentBudgets {
 
     /** For an amount that counted against the day, before it was final or since. */
     void giveBack(int epochDay, long nanoUsd) {
-        if (covers(epochDay) && nanoUsdByAge[newestDay - epochDay] != UNKNOWN) {
+        if (isKnown(epochDay)) {
             nanoUsdByAge[newestDay - epochDay] += nanoUsd;
         }
     }
@@ -67,6 +72,10 @@ final class UnspentBudgets {
             long nanoUsd = in.number();
             nanoUsdByAge[age] = known ? nanoUsd : UNKNOWN;
         }
+    }
+
+    private boolean isKnown(int epochDay) {
+        return covers(epochDay) && nanoUsdByAge[newestDay - epochDay] != UNKNOWN;
     }
 
     private boolean covers(int epochDay) {

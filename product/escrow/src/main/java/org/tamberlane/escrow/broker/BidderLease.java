@@ -38,6 +38,9 @@ final class BidderLease {
     /** Kept by the broker: whether a reply has brought it the last page of listings. */
     boolean isListed;
 
+    /** By the bidder's clock, at its last renewal. */
+    long wallMillis;
+
     private final RegionLease pools;
     private final BulkWork bulk;
     private final Rows rows = new Rows(Totals.WIDTH);
@@ -97,6 +100,7 @@ final class BidderLease {
     boolean renew(Renewal renewal, long nowNanos) {
         grants.acknowledge(Math.min(renewal.lastReply(), sequence), _ -> {});
         sequence = renewal.sequence();
+        wallMillis = renewal.wallMillis();
         renewedNanos = nowNanos;
         for (Report report : renewal.reports()) {
             if (!merge(report, nowNanos)) {

@@ -53,6 +53,7 @@ public sealed interface Message {
      * @param bidders how many a broker lends to
      * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
      * @param fleetBidders the size of the fleet as the holder last heard it, or zero, for a grantor that has heard none
+     * @param wallMillis the latest wall clock of the holder and those that it lends to, or zero
      */
     record Renewal(
             int shard,
@@ -66,7 +67,8 @@ public sealed interface Message {
             long key,
             int bidders,
             boolean wantsStanding,
-            int fleetBidders)
+            int fleetBidders,
+            long wallMillis)
             implements Message {
         /** Fits no lease. */
         public static final long NO_KEY = 0;
@@ -82,6 +84,35 @@ public sealed interface Message {
                 boolean closing,
                 List<Report> reports) {
             this(shard, lease, sequence, lastReply, listingsSeen, closing, NO_WATERMARK, reports, NO_KEY, 0, false, 0);
+        }
+
+        public Renewal(
+                int shard,
+                long lease,
+                long sequence,
+                long lastReply,
+                long listingsSeen,
+                boolean closing,
+                long watermarkMillis,
+                List<Report> reports,
+                long key,
+                int bidders,
+                boolean wantsStanding,
+                int fleetBidders) {
+            this(
+                    shard,
+                    lease,
+                    sequence,
+                    lastReply,
+                    listingsSeen,
+                    closing,
+                    watermarkMillis,
+                    reports,
+                    key,
+                    bidders,
+                    wantsStanding,
+                    fleetBidders,
+                    0);
         }
 
         /** A broker's. */
@@ -109,6 +140,24 @@ public sealed interface Message {
                     bidders,
                     false,
                     0);
+        }
+
+        /** With one more clock's reading. */
+        public Renewal seenAt(long otherWallMillis) {
+            return new Renewal(
+                    shard,
+                    lease,
+                    sequence,
+                    lastReply,
+                    listingsSeen,
+                    closing,
+                    watermarkMillis,
+                    reports,
+                    key,
+                    bidders,
+                    wantsStanding,
+                    fleetBidders,
+                    Math.max(wallMillis, otherWallMillis));
         }
 
         public boolean hasKey(long leaseKey) {

@@ -145,6 +145,9 @@ public final class Format {
     /** A report may want money for large bids, which is granted whole or not at all. */
     public static final int LARGE_WANTS = 6;
 
+    /** A lease keeps the latest wall clock of its broker and bidders, which tells a leap of the ledger's from an outage. */
+    public static final int WITNESSED_DATES = 6;
+
     /** The newest that this build knows. */
     public static final int NEWEST = 6;
 

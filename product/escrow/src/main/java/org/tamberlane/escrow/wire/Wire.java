@@ -172,7 +172,8 @@ public final class Wire {
                         in.more() ? in.number() : Renewal.NO_KEY,
                         in.more() ? in.index() : 0,
                         in.more() && in.flag(),
-                        in.more() ? in.index() : 0);
+                        in.more() ? in.index() : 0,
+                        in.more() ? in.amount() : 0);
             case REPLY ->
                 new Reply(
                         shard,
@@ -227,7 +228,10 @@ public final class Wire {
         if (out.has(Format.FLEET_STANDING)) {
             out.flag(renewal.wantsStanding());
         }
-        return out.has(Format.REMEMBERED_FLEET) ? out.number(renewal.fleetBidders()) : out;
+        if (out.has(Format.REMEMBERED_FLEET)) {
+            out.number(renewal.fleetBidders());
+        }
+        return out.has(Format.WITNESSED_DATES) ? out.number(renewal.wallMillis()) : out;
     }
 
     private static WireWriter writeReply(WireWriter out, Reply reply) {

@@ -39,7 +39,7 @@ class WireTest {
                 new Message.Opened(1, Long.MIN_VALUE, 3),
                 new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
                 new Message.Renewal(
-                        1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14, true, 15),
+                        1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14, true, 15, 16),
                 new Message.Reply(
                         1,
                         2,
