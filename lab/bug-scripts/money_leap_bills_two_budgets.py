@@ -18,9 +18,10 @@ def check() -> str:
     noon = shift_to_midnight_in(12 * 3600)
     with environment(faketime(f"+{noon}")), local_cluster(regions=1, rtt="0", options=["--ledgers", "1"]) as cluster:
         cluster.create([campaign("sale", budget="0.2", time_zone="UTC")])
-        exchange, (bidder,), (ledger,) = Exchange(cluster), cluster.bidders, cluster.ledgers
+        exchange, (bidder,) = Exchange(cluster), cluster.bidders
         today, counts = cluster.spend("sale")["day"], []
         for leap_s, most in ((0, 40), (0 if CONTROL else LEAP_S, 30), (0, 2 * BIDS)):
+            (ledger,) = cluster.ledgers
             cluster.kill(ledger)
             with environment(faketime(f"+{noon + leap_s}")):
                 cluster.start(ledger)
