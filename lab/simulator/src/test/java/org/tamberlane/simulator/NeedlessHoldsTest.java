@@ -7,11 +7,14 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.campaign.Campaign;
@@ -26,6 +29,7 @@ import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
 import org.tamberlane.simulator.world.LedgerNode;
+import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.World;
 
 /** Money waits for no win that could not claim it, and for no window but its own. That is 10 s. */
@@ -99,6 +103,57 @@ class NeedlessHoldsTest {
         put("sale", 1, Campaign.Status.PAUSED);
         world.scheduler().runFor(35_000);
 
+        assertThat(heldNanoUsd("sale")).isZero();
+    }
+
+    /** The bids of the old window lose, and those of the new one win. */
+    @ParameterizedTest
+    @CsvSource({"1, bidders", "2, bidders", "3, bidders", "1, broker", "2, broker", "3, broker"})
+    void norDoLostBidsWhoseReportsAreLostAtTheRaise(long seed, String whose) {
+        start(new Geography(List.of(List.of(0)), 1, Collections.nCopies(3, 0)), seed);
+        put("sale", 1, Campaign.Status.ACTIVE);
+        Map<Node, Long> heardMillis = new HashMap<>();
+        world.network().addFilter((from, to, message) -> {
+            long now = world.scheduler().millis();
+            if (message instanceof Message.Reply reply
+                    && reply.terms().windowFromMillis() > 0
+                    && (to instanceof BidderNode) == whose.equals("bidders")) {
+                heardMillis.putIfAbsent(to, now);
+            }
+            return message instanceof Message.Renewal
+                    && heardMillis.containsKey(from)
+                    && now - heardMillis.get(from) < 900;
+        });
+        world.scheduler()
+                .every(
+                        0,
+                        30,
+                        () -> world.bidders().forEach(bidder -> {
+                            Bid bid = bidder.bid("sale");
+                            long fromMillis = world.shards()
+                                    .getFirst()
+                                    .books()
+                                    .state()
+                                    .timeline()
+                                    .terms()
+                                    .windowFromMillis();
+                            if (bid != null && fromMillis > 0 && bid.stampMillis() >= fromMillis) {
+                                win(bidder, bid);
+                            }
+                        }));
+        for (LedgerNode node : world.ledgers()) {
+            world.scheduler().runFor(4_000);
+            node.setFleetFile(new BooksSettings(Duration.ofMinutes(10), Duration.ofHours(1)));
+            if (!node.equals(world.shards().getFirst().leader().orElseThrow())) {
+                node.crash();
+                node.start();
+            }
+        }
+        world.scheduler().runFor(10_000);
+        put("sale", 1, Campaign.Status.PAUSED);
+        world.scheduler().runFor(35_000);
+
+        assertThat(heardMillis).isNotEmpty();
         assertThat(heldNanoUsd("sale")).isZero();
     }
 

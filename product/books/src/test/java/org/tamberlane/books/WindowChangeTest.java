@@ -2,7 +2,6 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -214,21 +213,6 @@ class WindowChangeTest {
             story.win(old, 1);
             assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
         }
-    }
-
-    /** Expected to fail. */
-    @Test
-    void aBidWhoseReportIsLostAtARaiseDoesNotWaitForIt() {
-        setWindow(10);
-        story.pass(20_000, holder);
-        holder.want(2);
-        setWindow(1_800);
-        holder.renew();
-        // One of these stands for a bid from before the raise, which only this report brings.
-        holder.used = 2;
-        story.pass(UNTIL_RETURNED, holder);
-
-        expectToFail(() -> assertThat(story.held()).isEqualTo(1));
     }
 
     private void beLongForAMoment() {

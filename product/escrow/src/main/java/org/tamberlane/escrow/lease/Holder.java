@@ -42,6 +42,7 @@ public abstract class Holder<A extends HeldAccount> {
     private final long key;
     private final long longestPermitNanos;
     private final Unacknowledged reports = new Unacknowledged();
+    private final OldWindowUse oldWindowUse = new OldWindowUse();
     private final Long2LongAVLTreeMap askedNanosBySequence = new Long2LongAVLTreeMap();
 
     private long sequence;
@@ -136,8 +137,7 @@ public abstract class Holder<A extends HeldAccount> {
         askedNanos = nowNanos;
         askedNanosBySequence.put(sequence, nowNanos);
         askedNanosBySequence.remove(sequence - REMEMBERED_RENEWALS);
-        List<Report> changed =
-                reports.send(sequence, room, row -> accounts.at(row).report());
+        List<Report> changed = reports.send(sequence, room, row -> oldWindowUse.report(accounts.at(row), sequence));
         if (changed.size() > LARGE_RENEWAL || lastReply == 0 || listingsLeftOver) {
             // Each repeat waits longer, or a grantor that is only slow would be buried in copies.
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);
@@ -182,6 +182,7 @@ public abstract class Holder<A extends HeldAccount> {
                 take(account, grant, nowNanos);
             }
         }
+        oldWindowUse.acknowledge(lastReply, row -> queue(accounts.at(row), true));
         reports.acknowledge(lastReply, this::removeIfSettled);
         hearOfFleet(reply.bidders());
         long lastPaged = lastPagedListing();
@@ -273,6 +274,7 @@ public abstract class Holder<A extends HeldAccount> {
         // A grantor that has had no permit to give can still take the money back.
         progressNanos = closing ? progressNanos : repliedNanos;
         closing = true;
+        oldWindowUse.forgetAll();
         for (int row = 0; row < accounts.size(); row++) {
             A account = accounts.at(row);
             if (account.is(HeldAccount.OPEN) && !account.is(HeldAccount.RECALLED)) {
@@ -378,6 +380,11 @@ public abstract class Holder<A extends HeldAccount> {
         if (reply.terms().windowFromMillis() != terms.windowFromMillis()) {
             // Or what was bid under the last window would be reported with later bids, and wait for theirs.
             reportAllUse();
+            for (int row = 0; !closing && row < accounts.size(); row++) {
+                if (reports.contains(row) && accounts.at(row).get(Totals.USED) != 0) {
+                    oldWindowUse.keep(accounts.at(row));
+                }
+            }
             hurry();
         }
         terms = reply.terms();
@@ -428,6 +435,7 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     private void removeIfSettled(int row) {
+        oldWindowUse.forget(row);
         A account = accounts.at(row);
         if (!closing && account.is(HeldAccount.RECALLED) && account.unspentNanoUsd() == 0) {
             accounts.remove(account);

@@ -32,6 +32,10 @@ public final class Unacknowledged {
         }
     }
 
+    boolean contains(int row) {
+        return changed.contains(row) || sent.contains(row);
+    }
+
     /** How many changes no message has carried yet. */
     public int unsent() {
         return changed.size();

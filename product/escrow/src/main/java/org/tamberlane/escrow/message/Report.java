@@ -49,4 +49,20 @@ public record Report(
                 0,
                 LargeWant.NONE);
     }
+
+    /** With only the use that an earlier report had. */
+    public Report withUseOf(Report earlier) {
+        return new Report(
+                campaign,
+                generation,
+                earlier.usedNanoUsd,
+                returnedNanoUsd,
+                wantedNanoUsd,
+                urgent,
+                earlier.usedStampMillis,
+                earlier.forfeitedNanoUsd,
+                delaySeconds,
+                earlier.forfeitAgeMillis,
+                large);
+    }
 }
