@@ -23,3 +23,12 @@ Bids from after it were then charged up to the backup's budget, late ones too. T
 We kept the budget. Only bids that the backup's own permits cover, which are certainly older than any lost cut, may pass it. `thoseThatMayHaveFollowedALostCutAreNotChargedAboveIt` failed first.
 
 The same tester showed that the manual could not be followed (`ops_restore_raise_comes_too_late`): bidders forwarded their spools before a lost raise could be made again. It now starts them last.
+
+## Why the rest stays open
+
+We looked for a witness of which cut a lost bid had followed, by reading the code, and built none.
+
+- **The bid's generation.** If it is still the backup's, no recall came between. But a cut that leaves room for the committed money recalls nothing, and `thoseThatMayHaveFollowedALostCutAreNotChargedAboveIt` is that very case. Making every cut recall would interrupt the bidding for each small cut of a live ledger.
+- **The lost bids' stamps.** The newest shows which older ones had lapsed, but only once it has come, and notices come in any order.
+- **A raise that the backup lacks.** No token carries a budget, so charging above the backup's would rest on nothing.
+- **Keeping late wins from the money during the wait.** They would all be written off, even with most of the budget free. Now a timely one is only when the budget runs out, and the sum that is written off is about the same.

@@ -18,9 +18,6 @@ Our first rule went back at once while no money had moved. That would have broke
 
 **Tests.** Three in `WrongClockTest`. Two failed first, and the third guards the limit.
 
-**Not solved.** While a majority is wrongly ahead, bids spend the false date's budget, so one real day can bill two. The ledger can't tell that from a long outage. The bidders' own clocks are a witness that it lacks: a bidder could refuse a listing whose day has not begun by its clock.
-That was not tried, since it trades the promise that such a leap moves the date for lost bids.
-
 **Cost.** Format 6, and four fields in a snapshot.
 
 ## What the fix broke
@@ -29,3 +26,22 @@ A second tester, also a model, showed that the dispute weakened a promise: clock
 The timed dispute is gone. Only a shard with no campaigns goes back, which is the script's case, and one that has campaigns keeps its false date as before.
 
 That tester also found that "nothing is at risk" was false. An empty shard that followed a five-second lag kept the error for good, and later believed any lag up to it at once. The error is now forgotten when the clocks are back at the first time. Both new tests failed first.
+
+## One real day billed two budgets
+
+While a majority was wrongly ahead, bids spent the false date's whole budget. The ledger's own clocks can't tell that from a long outage, but the brokers' and bidders' can.
+
+**Fix.** Each renewal carries the latest wall clock of its holder and those below it. If none of the live leases has come within 5 minutes of a campaign's date, the pacer grants only what the real day has left (`RealDay`).
+After the return, the real day leaves room for what later dates spent during it, which ledger time tells without a witness. The date still moves and the bidding goes on, so no promise is weaker.
+
+**Designs that we rejected unbuilt.**
+
+- A bidder refuses a day that has not begun by its clock. One slow clock would then silence a bidder, and a leap would stop all bidding, which `WrongDateTest` forbids.
+- The brokers' median as the witness. A day must start on time if most ledger clocks and the bidder's are right, whatever the brokers' say. So any one clock confirms a date.
+
+**Tests.** `WrongClockTest` has the cases. `WRONG_DATE` in the simulator now counts a small campaign's bids across the leap, and `RemovedRulesTest` shows that it fails without either half of the rule.
+On real processes, `money_leap_bills_two_budgets` makes 40, 30 and 30 bids on a budget of 100.
+
+**Cost.** Six bytes in each renewal. Money that was bid under a false date counts twice, against the real day and against that date when it comes. A fleet whose brokers and bidders are all a day slow shares each budget with the day before.
+
+**Not solved.** One broker or bidder that shares the leap confirms it, and the bytes are then those of a real outage. Once the clocks are right, the real day does leave room for what was spent. A false date that has moved to the history no longer counts.

@@ -20,7 +20,15 @@ Naming eight times as many bids in short claims took `STARVED` seed 9 from 91% o
 
 A backlog over 40,000 campaigns takes under 70 kB to claim, where it took under 20. While it had claims to log, `STARVED` seed 7 committed 89% of capacity with groups and 92% without.
 
+## Young wins
+
+[Claims that outlast a window](bug-39-timely-wins-written-off.md) have to count the wins that are still in theirs. A tester, also a model, showed with `young_claims_keep_lost_bids` that those kept as much of their account's older lost bids.
+
+Each listed amount is now split by its bids' periods, and a part keeps nothing until its own period has closed. The parts may fill half of the list, and beyond that neighbours are joined under the older stamp.
+The leader takes a win that is on record off its own part. Taken off the account's sum, a young one would have left an old one's money unclaimed.
+`YoungClaimsTest` has the cases, and the script now finds $59.00 held for waiting wins of $59.00. A message with more parts goes less often, by up to 1 s, or 2 s while the ledger is behind.
+
 ## Left open
 
 A message of bounded size can't be exact about a backlog of any size. An unlisted account keeps up to twice its wins, or its lease's bound. Past 65,536 accounts the old bitmap is used. A repeat that is not named keeps one bid's money. An account and the money kept for its correctable wins each honour the whole claim.
-A win that is still in its window keeps as much of its account's lost bids too. `ClaimSummaryTest` shows the bounds, as a test that is expected to fail.
+A win that is still in its window keeps as much of its account's lost bids if it is in a group, shares a part with an older one, is known only by its file's sums, or while periods of two windows are open. `ClaimSummaryTest` shows the bounds, as a test that is expected to fail.

@@ -21,6 +21,12 @@ Another tester, also a model, found a relative. After a shortening, a day's shar
 
 The pacer does not count forfeited money as bids, so it misses up to a second of them at each change of the window.
 
-## Left open
+## A report that is lost
 
-If the report that is sent at the change is lost, or can't hold all the accounts, its repeat may carry later bids. That money waits for the longer window. Running totals for each window would end that, at the price of another column in every account at all three levels.
+If the report that was sent at the change was lost, or had no room for an account, its repeat carried later bids too, and all of it waited for the longer window.
+
+We had thought that this needed running totals for each window, at all three levels. But a holder may always report less than it has used. So it remembers each unacknowledged account's use at the change, and reports only that until a renewal with it is acknowledged (`OldWindowUse`). No message or format changed.
+Sending the old use as forfeited money would not have been safe: the holder does not know how much of it the grantor has heard, and too much would have let new bids lapse early.
+
+The test that was expected to fail played the holder by hand, so it could not show this fix. `NeedlessHoldsTest.norDoLostBidsWhoseReportsAreLostAtTheRaise` replaces it with real ones. Its three cases of bidders failed first; those of a broker passed before too.
+The cost is that the first use under a new window is reported one round trip later.

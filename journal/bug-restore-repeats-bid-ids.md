@@ -19,3 +19,8 @@ After a later restore on right clocks, all 24 campaigns got versions below ones 
 The leader now waits until a majority of the members agree within a minute, or all have reported, and logs the clocks that hold it up. Our first fix gave up after a minute and took the median, and the script, which starts the fifth node only once four are ready, failed as before.
 Two against two proves nothing however long one waits, so there is no limit now. That is the cost: with nodes missing, a wrong clock must be put right first. Our copy of the script starts the fifth node once the others are ready, or after 30 s.
 `RestoreClockTest.twoWrongClocksOfFiveAreOutvotedThoughTheyReportFirst` failed first.
+
+## The brokers' clocks
+
+Renewals now carry [the brokers' and bidders' clocks](bug-25-founded-on-wrong-clocks.md#one-real-day-billed-two-budgets), so we weighed counting ids on from those, and did not build it. A restore fixes its first id before any broker is heard, and a lease has its id before its first renewal.
+It would also let one fast broker push the ids ahead, which is how this bug began. Refusing a restore whose clocks are behind the backup's ids would make a backup from a false date unusable until that date.

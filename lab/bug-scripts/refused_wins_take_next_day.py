@@ -27,9 +27,12 @@ def check() -> str:
         cluster.create([campaign("sale", budget="0.2", time_zone="UTC")])
         exchange, (bidder,) = Exchange(cluster), cluster.bidders
         bids = [exchange.get_bid("sale") for _ in range(BIDS)]
+        day = cluster.spend("sale")["day"]
         require(time.time() < midnight, "setup: midnight came too soon")
         cluster.api("PATCH", "/v1/campaigns/sale", {"status": "paused"})
         sleep_until(midnight + 60)
+        path = f"/v1/campaigns/sale/spend?day={day}"
+        require(eventually(lambda: cluster.api("GET", path).json()["final"], 120, 1), "setup: the day is not final")
         if not CONTROL:
             require({exchange.notify(bidder, bid.notice()).status for bid in bids} == {410}, "setup: not all got 410")
         cluster.api("PATCH", "/v1/campaigns/sale", {"status": "active"})
