@@ -85,3 +85,8 @@ Even silence takes about 15 s to show. A campaign at 2% won that is catching up 
 **Cost.** No format. `LOW_WIN_RATES` and `FIELD` deliver as before. A ten-minute flight that wins half and hears after three minutes delivers 72.2%, where it delivered 73.4%.
 One that wins a tenth and hears after 20 s runs 7% ahead, where it ran 2.5%.
 A campaign that wins few bids and is then outbid for a while takes longer to notice that it wins again. A restarted replica knows no silence until it has seen a win.
+
+## A multiplier hid slow wins
+
+An independent tester, which was a model, showed with `money_multiplier_hides_slow_wins` that an `even` campaign spent $15 to $34 where its plan had $4.17. The share of slow wins counted wins one each, and bids as money over the campaign's price, so it read a tenth where an impression counted as ten.
+Bids are now counted in what the slow wins' own bids reserved. `SlowShareTest` failed first. Nothing changes where every impression counts as one, but just after an edit of the price.

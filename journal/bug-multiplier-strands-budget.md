@@ -51,3 +51,8 @@ An independent tester, which was a model, found that at format 5 one request wit
 It is passed over again until format 6. `LeasingTest.beforeFormat6OneThatIsTooLargeToSaveUpForHidesNoOther` failed first.
 
 The tester left two leads unconfirmed. Multipliers may make the share of slow wins look smaller than it is, and money that was granted for a large bid may go to ordinary ones, ahead of the plan.
+
+## A kept price that no longer came
+
+Another tester, also a model, showed with `money_kept_price_strands_budget` that $30 of a $50 budget waited at one bidder for a size that had come once, for as long as $60 requests went on. One timer served both prices, and each miss of the larger renewed it.
+A price below the largest now goes by the time since the slice covered it. `LargeBidsTest.soItDoesThoughRequestsThatItCannotAffordGoOn` failed first. A demand row grows by 8 bytes, and a smaller size that is dropped in this way misses one request before it is funded again.

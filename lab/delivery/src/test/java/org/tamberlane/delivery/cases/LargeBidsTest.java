@@ -78,6 +78,24 @@ class LargeBidsTest {
     }
 
     @Test
+    void soItDoesThoughRequestsThatItCannotAffordGoOn() {
+        Line line = start(new Line("", 50, 200, 0));
+        BidderNode screens = market.world.bidders().getFirst();
+        market.offer(line, screens, 15_000);
+        market.run(2_000);
+        for (int tenth = 0; tenth < 600; tenth++) {
+            if (tenth % 50 == 0) {
+                market.offer(line, screens, 30_000);
+            }
+            for (int each = 0; each < 100; each++) {
+                market.offer(line, market.world.bidders().getLast(), 1);
+            }
+            market.run(100);
+        }
+        assertThat(line.spendNanoUsd).isEqualTo(50 * DOLLAR);
+    }
+
+    @Test
     void aRaiseEndsTheWaitAtOnce() {
         Line line = start(new Line("", 1, 200, 0));
         offer(line, 30, 100, 60);

@@ -189,8 +189,8 @@ public final class CampaignBook extends Page {
         return winTimes;
     }
 
-    void noteWin(long stampMillis) {
-        winTimes.note(this, stampMillis, timeline.ledgerMillis());
+    void noteWin(long stampMillis, long reservedNanoUsd) {
+        winTimes.note(this, stampMillis, reservedNanoUsd, timeline.ledgerMillis());
     }
 
     /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */

@@ -48,7 +48,7 @@ final class Charges {
 
     /** Takes a bid's first win. */
     RecordedWin charge(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day) {
-        book.noteWin(notice.stampMillis());
+        book.noteWin(notice.stampMillis(), notice.reservedNanoUsd());
         long price = RecordedWin.priceNanoUsd(notice);
         int account = afterLoss ? Arena.NONE : accountHolding(notice);
         if (account != Arena.NONE) {

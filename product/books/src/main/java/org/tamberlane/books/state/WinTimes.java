@@ -31,6 +31,9 @@ public final class WinTimes {
     private long slowWinsAtFront;
     private long resolvedAtFront;
 
+    /** What the bids of the slow wins since then had reserved. An impression may count as many. */
+    private double wonSinceFrontNanoUsd;
+
     // Fading counts of the bids before the front.
     private double slowlyWon;
     private double judged;
@@ -61,7 +64,7 @@ public final class WinTimes {
     }
 
     /** Call it before the win resolves its bid. */
-    void note(CampaignBook book, long stampMillis, long nowMillis) {
+    void note(CampaignBook book, long stampMillis, long reservedNanoUsd, long nowMillis) {
         long delay = Math.max(0, nowMillis - stampMillis);
         if (delay <= SLOW_MILLIS) {
             hear(delay, 1, nowMillis);
@@ -85,9 +88,11 @@ public final class WinTimes {
             frontMillis = periodStart;
             frontMovedMillis = nowMillis;
             slowWinsAtFront = slowWins;
+            wonSinceFrontNanoUsd = 0;
             resolvedAtFront = book.today().resolvedNanoUsd();
         }
         slowWins++;
+        wonSinceFrontNanoUsd += (double) reservedNanoUsd;
     }
 
     private void hear(long delay, double wins, long nowMillis) {
@@ -104,8 +109,8 @@ public final class WinTimes {
                 (double) (book.unresolvedSinceNanoUsd(judgedUntilMillis) - book.unresolvedSinceNanoUsd(frontMillis));
         judgedUntilMillis = frontMillis;
         double resolved = (double) (book.today().resolvedNanoUsd() - resolvedAtFront);
-        double bids = (Math.max(0, open) + Math.max(0, resolved))
-                / (double) Math.max(1, book.terms().bidNanoUsd());
+        double bids =
+                (Math.max(0, open) + Math.max(0, resolved)) / Math.max(1, wonSinceFrontNanoUsd / Math.max(1, wins));
         double left = Math.max(1 - 1 / STEPS_REMEMBERED, Math.exp(-wins / WINS_REMEMBERED));
         slowlyWon = left * slowlyWon + wins;
         judged = left * judged + Math.max(wins, bids);

@@ -37,7 +37,11 @@ final class LargeDemand {
 
     private static final int MISSED = 4;
     private static final int USUAL_GAP = 5;
-    static final int WIDTH = 6;
+
+    /** When the slice came to cover the kept price. */
+    private static final int COVERED = 6;
+
+    static final int WIDTH = 7;
 
     private final long[] page;
     private final int start;
@@ -73,12 +77,16 @@ final class LargeDemand {
             lack(get(KEPT));
             set(KEPT, 0);
         }
+        long keptBefore = get(KEPT);
         if (unspent >= get(NEXT)) {
             set(KEPT, Math.max(get(KEPT), get(NEXT)));
             set(NEXT, 0);
         }
         if (unspent >= get(LARGEST)) {
             set(KEPT, get(LARGEST));
+        }
+        if (get(KEPT) > keptBefore) {
+            set(COVERED, nowNanos);
         }
         long memory = slice.is(Slice.SCARCE)
                 ? SCARCE_MEMORY_NANOS + 3 * Math.min(get(USUAL_GAP), otherGapNanos)
@@ -87,6 +95,9 @@ final class LargeDemand {
             set(LARGEST, 0);
             set(KEPT, 0);
             set(NEXT, 0);
+        } else if (get(KEPT) < get(LARGEST) && nowNanos - get(COVERED) > memory) {
+            // Misses of a larger price do not say that this one still comes.
+            set(KEPT, 0);
         }
     }
 

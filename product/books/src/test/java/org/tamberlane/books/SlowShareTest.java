@@ -1,0 +1,54 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.tamberlane.books.Story.DOLLAR;
+
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.escrow.message.Bid;
+
+/** What the pacer is told of wins that take a minute. Each bid reserves a dollar. */
+class SlowShareTest {
+    @ParameterizedTest
+    @CsvSource({"1, 1", "10, 1", "1, 2", "10, 2"})
+    void itIsTheShareThatWinsHoweverManyAnImpressionCountsAs(int multiplier, int bidsPerWin) {
+        var story = new Story(10_000);
+        Campaign usual = Story.campaign(10_000);
+        var cpm = new Money(1_000 * DOLLAR / multiplier);
+        story.put(new Campaign(
+                new Offer(Story.ID, cpm, ZoneId.of("UTC"), null, null, Targeting.EVERYTHING, List.of()),
+                usual.advertiser(),
+                usual.status(),
+                usual.dailyBudget(),
+                null,
+                usual.pacing(),
+                usual.version()));
+        Story.Holder holder = story.holder().want(10_000);
+        Queue<Bid> waiting = new ArrayDeque<>();
+        for (int second = 0; second < 150; second++) {
+            for (int each = 0; each < 10; each++) {
+                Bid bid = holder.bid();
+                if (each % bidsPerWin == 0) {
+                    waiting.add(bid);
+                }
+            }
+            holder.renew();
+            story.pass(1_000, holder);
+            while (holder.stampMillis - waiting.element().stampMillis() > 60_000) {
+                story.win(waiting.remove(), 1);
+            }
+        }
+
+        long now = story.books.state().timeline().ledgerMillis();
+        assertThat(story.book().winTimes().slowShare(now, 600_000)).isCloseTo(1.0 / bidsPerWin, within(0.1));
+    }
+}
