@@ -55,6 +55,7 @@ final class DueWins {
     private final long openFromMillis;
     private final long dueMillis;
     private int bids;
+    private boolean stopsAtFirst;
 
     private DueWins(LedgerTerms terms, long dueMillis) {
         openFromMillis = terms.openFromMillis();
@@ -79,6 +80,11 @@ final class DueWins {
                 Math.max(closesSoonMillis + Terms.CLAIM_MILLIS, terms.closingBeforeMillis() + CLOSING_MARGIN_MILLIS));
     }
 
+    /** For a count that only has to find whether there are any. */
+    void stopAtFirst() {
+        stopsAtFirst = true;
+    }
+
     /**
      * Counts a batch, but for the wins whose money had lapsed before they were first counted. Those could only keep the
      * money of other bids.
@@ -87,7 +93,7 @@ final class DueWins {
      */
     long count(PackedNotices wins, long fromMillis) {
         long unlapsedMillis = fromMillis == UNCOUNTED ? openFromMillis : fromMillis;
-        for (win.over(wins); wins.oldestStampMillis() <= dueMillis && win.next(); ) {
+        for (win.over(wins); !isDone() && wins.oldestStampMillis() <= dueMillis && win.next(); ) {
             if (win.stampMillis() >= unlapsedMillis
                     && win.stampMillis() <= dueMillis
                     && counted.add(new Win(win.taker(), win.lease(), win.thread(), win.number()))) {
@@ -107,8 +113,10 @@ final class DueWins {
 
     /** Counts wins that are known only by their sums, whether or not they are due. */
     void count(long taker, Map<AccountId, Long> nanoUsdByAccount) {
-        nanoUsdByAccount.forEach(
-                (account, nanoUsd) -> of(taker).nanoUsdByAccount.merge(account, nanoUsd, Claim::sum));
+        for (var each = nanoUsdByAccount.entrySet().iterator(); !isDone() && each.hasNext(); ) {
+            Map.Entry<AccountId, Long> sum = each.next();
+            of(taker).nanoUsdByAccount.merge(sum.getKey(), sum.getValue(), Claim::sum);
+        }
     }
 
     Map<Long, Due> byTaker() {
@@ -122,6 +130,10 @@ final class DueWins {
                     .mergeLong(
                             win.stampMillis() - win.stampMillis() % PERIOD_MILLIS, win.reservedNanoUsd(), Claim::sum);
         }
+    }
+
+    private boolean isDone() {
+        return stopsAtFirst && !byTaker.isEmpty();
     }
 
     private void keepBid(List<Bid> ofAccount) {

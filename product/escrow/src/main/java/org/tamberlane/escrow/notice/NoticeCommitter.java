@@ -241,10 +241,14 @@ public final class NoticeCommitter {
     /** Claims share the log with the wins, so they are kept short while the ledger is behind with those. */
     private void claim(long stampMillis, boolean overdue, LedgerTerms terms) {
         DueWins due = DueWins.nearlyDue(stampMillis, terms);
+        boolean claimsAll = terms.format() >= Format.LONG_CLAIMS;
+        if (claimsAll) {
+            due.stopAtFirst();
+        }
         if (overdue) {
             countInto(due);
         }
-        if (!due.byTaker().isEmpty() && terms.format() >= Format.LONG_CLAIMS) {
+        if (!due.byTaker().isEmpty() && claimsAll) {
             // Should this process be lost, its claims outlast every win's window.
             due = DueWins.all(terms);
             countInto(due);
