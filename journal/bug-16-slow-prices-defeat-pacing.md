@@ -90,3 +90,4 @@ A campaign that wins few bids and is then outbid for a while takes longer to not
 
 An independent tester, which was a model, showed with `money_multiplier_hides_slow_wins` that an `even` campaign spent $15 to $34 where its plan had $4.17. The share of slow wins counted wins one each, and bids as money over the campaign's price, so it read a tenth where an impression counted as ten.
 Bids are now counted in what the slow wins' own bids reserved. `SlowShareTest` failed first. Nothing changes where every impression counts as one, but just after an edit of the price.
+That did not make the script pass. Its rush came before any win, and its control then failed too, so it has a second cause.
