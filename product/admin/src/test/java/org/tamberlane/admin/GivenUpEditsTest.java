@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.escrow.wire.Format;
 
 /** A request that nobody waits for any more, and what was confirmed since it was sent. */
 @Timeout(60)
@@ -156,6 +158,24 @@ class GivenUpEditsTest extends ApiTest {
             assertThat(status(socket)).isEqualTo(503);
         }
         assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @Test
+    void beforeFormat6AStartThatWaitedForALeaderUndoesNoStop() throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ORDERED_EDITS - 1);
+        shard = api.shards.getFirst();
+        shard.sendsLate = true;
+        api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
+
+        int status = giveUpAtTheFirstWrite(
+                new Request("PUT /v1/bidding", "application/json", "{\"enabled\": true}"),
+                () -> api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200));
+
+        shard.catchUp();
+        assertThat(shard.<Boolean>read(books -> books.reports().stops().everything()))
+                .isTrue();
+        assertThat(status).isEqualTo(503);
     }
 
     @ParameterizedTest

@@ -16,6 +16,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 
 /** Real books behind a replica that lags as far as it may: it applies nothing until it is told to catch up. */
@@ -35,10 +36,15 @@ final class MemoryShard implements Shard {
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
     volatile long failingWinRow = -1;
 
+    private final int format;
     private final Books leader = new Books();
     private final Books replica = new Books();
     private final Queue<byte[]> unapplied = new ArrayDeque<>();
     private final List<WinRow> wins = new ArrayList<>();
+
+    MemoryShard(int format) {
+        this.format = format;
+    }
 
     @Override
     public Result submit(Command command, Runnable beforeLateSend) {
@@ -100,7 +106,7 @@ final class MemoryShard implements Shard {
 
     /** As if it came through another node. */
     synchronized Result commit(Command command) {
-        byte[] entry = CommandCodec.encode(List.of(command));
+        byte[] entry = CommandCodec.encode(new LogEntry(format, List.of(command)));
         unapplied.add(entry);
         return leader.apply(entry, _ -> {}).getFirst();
     }

@@ -27,6 +27,7 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
@@ -55,7 +56,7 @@ final class TestApi implements AutoCloseable {
               - {name: on-call, role: operate, file: operate}
             """;
 
-    final List<MemoryShard> shards = List.of(new MemoryShard(), new MemoryShard());
+    final List<MemoryShard> shards;
     final AdminApi api;
 
     /** The node's own clock, which only a test moves. */
@@ -108,6 +109,11 @@ final class TestApi implements AutoCloseable {
     }
 
     TestApi(Path dir, Admission admission, String fleetFile) throws IOException {
+        this(dir, admission, fleetFile, Format.NEWEST);
+    }
+
+    TestApi(Path dir, Admission admission, String fleetFile, int format) throws IOException {
+        shards = List.of(new MemoryShard(format), new MemoryShard(format));
         for (String role : List.of("read", "write", "operate")) {
             Files.writeString(dir.resolve(role), token(role));
         }

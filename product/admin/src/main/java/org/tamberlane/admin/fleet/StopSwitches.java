@@ -65,8 +65,9 @@ public final class StopSwitches {
     /** For a stop, which is held without waiting for the books, and for a start in a format that has no numbers. */
     private List<Stops> turnEach(Switch turn, Sender sender) {
         sender.requireWaiting(turn.stopped(), () -> false);
+        Runnable beforeLateSend = turn.stopped() ? () -> {} : () -> sender.requireWaiting(false, () -> false);
         Map<Shard, List<Turn>> numbered = new HashMap<>();
-        onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
+        onEvery(shard -> shard.submit(turn, beforeLateSend)).forEach((shard, result) -> {
             if (result instanceof Result.Turned(List<Turn> turns)) {
                 numbered.put(shard, turns);
             }
