@@ -22,6 +22,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.ReplicatedState;
@@ -51,6 +52,12 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
     public void init(RaftStorage storage) throws IOException {
         setAsideUnchecked();
         super.init(storage);
+    }
+
+    /** Until there is a snapshot, each reader lists the folder. Ratis fails at one who found nothing just before the first. */
+    @Override
+    public @Nullable SingleFileSnapshotInfo updateLatestSnapshot(@Nullable SingleFileSnapshotInfo found) {
+        return found == null ? null : super.updateLatestSnapshot(found);
     }
 
     /** Asks for a new snapshot, since a follower needs a file that is damaged. */
