@@ -136,6 +136,11 @@ public final class ReplicatedLog<R> {
                         clientId, division.getId(), groupId(), CallId.getAndIncrement(), Replica.peers(settings))));
     }
 
+    /** Whether this replica has applied a change that gave the one's vote to the other. */
+    public boolean hasReplaced(String leaving, String joining) throws IOException {
+        return machine.hasReplaced(leaving, joining);
+    }
+
     /** Ends the wait for peers on an operator's word that this disk was not rolled back. */
     public void vouch() throws IOException {
         guard.vouch();

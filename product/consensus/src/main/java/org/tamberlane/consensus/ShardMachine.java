@@ -9,12 +9,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -102,6 +106,10 @@ final class ShardMachine<R> extends BaseStateMachine {
         return applying;
     }
 
+    boolean hasReplaced(String leaving, String joining) throws IOException {
+        return folder.replacements().has(leaving, joining);
+    }
+
     boolean isWhole() {
         return !installing && state.isWhole();
     }
@@ -187,6 +195,15 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+        try {
+            folder.replacements().note(names(members.getOldPeersList()), names(members.getPeersList()));
+        } catch (IOException e) {
+            LOG.warn("Could not note the change of members at entry {}", index, e);
+        }
+    }
+
+    @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
         onFailure.accept(cause);
     }
@@ -199,6 +216,10 @@ final class ShardMachine<R> extends BaseStateMachine {
     @Override
     public void close() throws IOException {
         awaitSnapshotWriter();
+    }
+
+    private static Set<String> names(List<RaftPeerProto> peers) {
+        return peers.stream().map(peer -> peer.getId().toStringUtf8()).collect(Collectors.toSet());
     }
 
     private void answer(@Nullable RaftClientRequest request, R result) {

@@ -61,6 +61,10 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
     private void replace(Call call) throws IOException {
         String leaving = required(call, "old");
         String joining = required(call, "new");
+        if (leaving.equals(joining)) {
+            throw Problem.invalid("new", "a member can't replace itself");
+        }
+        requireMemberOrRepeat(leaving, joining);
         for (HostedShard shard : shards) {
             shard.catchUp();
             Set<String> members = new TreeSet<>(shard.log().status().members());
@@ -77,6 +81,20 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         }
         LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
         members(call);
+    }
+
+    /** After a replacement OLD is no member, as after a slip. Only a note of that replacement tells its repeat. */
+    private void requireMemberOrRepeat(String leaving, String joining) throws IOException {
+        for (HostedShard shard : shards) {
+            shard.catchUp();
+            if (shard.log().members().contains(leaving) || shard.log().hasReplaced(leaving, joining)) {
+                return;
+            }
+        }
+        throw Problem.invalid(
+                "old",
+                "%s is not a member, and this node has not seen %s replace it; the members are %s"
+                        .formatted(leaving, joining, shards.getFirst().log().members()));
     }
 
     private void vouch(Call call) throws IOException {

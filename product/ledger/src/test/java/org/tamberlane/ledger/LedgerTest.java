@@ -144,6 +144,8 @@ class LedgerTest {
         deliver(0, 1_000);
         assertThatThrownBy(() -> fleet.through("a", "replace", "c", "d")).hasMessageContaining("was started with");
         assertThatThrownBy(() -> fleet.through("a", "replace", "x", "d")).hasMessageContaining("not a member");
+        assertThatThrownBy(() -> fleet.through("a", "replace", "x", "b")).hasMessageContaining("not a member");
+        assertThatThrownBy(() -> fleet.through("a", "replace", "b", "b")).hasMessageContaining("itself");
         fleet.stop(ALL);
         fleet.describe("a", "b", "d");
         fleet.start("a", "b", "d");
@@ -156,6 +158,13 @@ class LedgerTest {
         fleet.awaitReady("d");
         assertWins(1_000, "d");
         assertThat(fleet.through("d", "members")).contains("  d ", "leader").doesNotContain("  c ");
+        fleet.stop("b");
+        fleet.start("b");
+        fleet.awaitReady("b");
+        for (String name : List.of("a", "b", "d")) {
+            assertThat(fleet.through(name, "replace", "c", "d")).contains("has replaced");
+        }
+        assertThatThrownBy(() -> fleet.through("a", "replace", "c", "b")).hasMessageContaining("not a member");
     }
 
     private String lastCursor() throws Exception {

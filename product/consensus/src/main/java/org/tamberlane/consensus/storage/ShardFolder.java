@@ -64,6 +64,10 @@ public final class ShardFolder implements Gate.Disk {
         return new CommitMark(root.resolve("lost"));
     }
 
+    public Replacements replacements() {
+        return new Replacements(root.resolve("replaced"));
+    }
+
     public Path unfinishedSnapshot() {
         return root.resolve("snapshot.unfinished");
     }

@@ -1,0 +1,36 @@
+package org.tamberlane.consensus.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** The replacements of members that a replica has applied, each an empty file. Raft keeps only the present members. */
+public record Replacements(Path folder) {
+    public void note(Set<String> before, Set<String> after) throws IOException {
+        for (String leaving : before) {
+            for (String joining : after) {
+                if (!after.contains(leaving) && !before.contains(joining)) {
+                    Files.createDirectories(folder);
+                    Files.write(folder.resolve(name(leaving, joining)), new byte[0]);
+                    Durable.syncTree(folder);
+                    Durable.sync(folder.resolve(".."));
+                }
+            }
+        }
+    }
+
+    public boolean has(String leaving, String joining) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
+        }
+        // Listed, since the names may be any text.
+        try (var files = Files.list(folder)) {
+            return files.anyMatch(file -> file.getFileName().toString().equals(name(leaving, joining)));
+        }
+    }
+
+    private static String name(String leaving, String joining) {
+        return leaving + "+" + joining;
+    }
+}
