@@ -26,6 +26,11 @@ public final class Strain {
     private static final Duration EACH_FURTHER_SHARD = Duration.ofMillis(75);
     private static final Duration MOST_FOR_ELECTIONS = Duration.ofSeconds(4);
 
+    /** A split vote or two is no sign that rounds are too short. */
+    private static final int FEW_TERMS = 2;
+
+    private static final Duration EACH_FURTHER_TERM = Duration.ofMillis(750);
+
     /** A lost leader must still be replaced before the brokers' permits run out. */
     private static final Duration MOST_FOR_A_LEADER = Duration.ofMillis(1_250);
 
@@ -67,5 +72,12 @@ public final class Strain {
     /** For a round of an election, the wait before the next, and any other call. */
     Duration electionSlack() {
         return Duration.ofNanos(Math.min(Math.max(slackNanos, crowdNanos), MOST_FOR_ELECTIONS.toNanos()));
+    }
+
+    /** The same for one shard. Its votes may be slow for a reason that the Raft thread does not feel, such as the disks. */
+    Duration electionSlack(long termsWithoutLeader) {
+        long mostTerms = Math.ceilDiv(MOST_FOR_ELECTIONS.toNanos(), EACH_FURTHER_TERM.toNanos());
+        long backOffNanos = Math.clamp(termsWithoutLeader - FEW_TERMS, 0, mostTerms) * EACH_FURTHER_TERM.toNanos();
+        return Duration.ofNanos(Math.clamp(backOffNanos, electionSlack().toNanos(), MOST_FOR_ELECTIONS.toNanos()));
     }
 }

@@ -49,6 +49,16 @@ class StrainTest {
         assertThat(strain.slack()).isZero();
     }
 
+    @Test
+    void electionsThatKeepFailingGetLongerRounds() {
+        assertThat(strain.electionSlack(2)).isZero();
+        assertThat(strain.electionSlack(4)).isEqualTo(Duration.ofMillis(1_500));
+        assertThat(strain.electionSlack(Long.MAX_VALUE)).isEqualTo(Duration.ofSeconds(4));
+
+        ticksAfter(300, 50, 400);
+        assertThat(strain.electionSlack(0)).isEqualTo(Duration.ofMillis(700));
+    }
+
     private void ticksAfter(long... millis) {
         for (long each : millis) {
             nowNanos += Duration.ofMillis(each).toNanos();
