@@ -8,6 +8,7 @@ import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Build;
 import org.tamberlane.command.Durations;
+import org.tamberlane.command.EarlyStop;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import picocli.CommandLine;
@@ -32,9 +33,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        if (runsNode(args)) {
+            EarlyStop.begin();
+        }
         // Names of files, logs and reports are the same on every machine.
         Locale.setDefault(Locale.ROOT);
-        System.exit(commandLine(args).execute(args));
+        int status;
+        try {
+            status = commandLine(args).execute(args);
+        } finally {
+            EarlyStop.end();
+        }
+        System.exit(status);
+    }
+
+    /** Asked before the arguments are parsed, which takes most of a second. */
+    private static boolean runsNode(String... args) {
+        return args.length > 1 && List.of("ledger", "broker", "bidder").contains(args[0]) && args[1].startsWith("--");
     }
 
     /** Builds only the subcommand that the arguments name, if they name one, since building each takes time. */
@@ -62,6 +77,10 @@ public final class Main {
         CommandLine command = parsed.asCommandLineList().getLast();
         if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
             return fail(command, "an argument is not text in this locale; set LC_ALL=C.UTF-8");
+        }
+        if (parsed.asCommandLineList().size() > 2) {
+            // Options came before a subcommand, so it is no node after all.
+            EarlyStop.end();
         }
         int status = new CommandLine.RunLast().execute(parsed);
         boolean lost = command.getOut().checkError() || System.out.checkError();
