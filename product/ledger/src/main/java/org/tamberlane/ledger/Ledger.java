@@ -122,7 +122,7 @@ public final class Ledger implements Service {
         admin = new AdminApi(shards, node::fleet, replicas);
         admin.start();
         upgrade = new FormatUpgrade(self.name(), shards, peers, admin::liveNodes);
-        node.links().listen(self.listenOn(self.linkPort()), StatusFrame.divert(admin::hear, inbound));
+        node.links().listen(self.listenOn(self.linkPort()), self.name(), StatusFrame.divert(admin::hear, inbound));
         node.http().mount("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
         node.http()

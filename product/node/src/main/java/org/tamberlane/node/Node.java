@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.command.EarlyStop;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
@@ -83,6 +84,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         C self = find.apply(fleet, options.name());
         var drain = new CompletableFuture<Runnable>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(self.role(), drain), "stop"));
+        EarlyStop.end();
         Node<C> node;
         try {
             node = new Node<>(options.configFile(), fleet, self);
@@ -169,8 +171,8 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     }
 
     /** Keeps a link open to another node's address, by this node's route to it. */
-    public Dialer dial(Address target, LinkListener listener) {
-        return links.dial(fleet().route(self, target), listener);
+    public Dialer dial(Address target, String peer, LinkListener listener) {
+        return links.dial(fleet().route(self, target), peer, listener);
     }
 
     /** Serves the status pages, and whatever is mounted on it. */

@@ -38,7 +38,7 @@ public final class Peers {
         this.origin = origin;
         for (LedgerConfig peer : node.fleet().ledgers()) {
             if (!peer.name().equals(node.self().name())) {
-                node.dial(peer.linkAddress(), new Answers(peer.name()));
+                node.dial(peer.linkAddress(), peer.name(), new Answers(peer.name()));
             }
         }
     }

@@ -21,6 +21,7 @@ public final class Dialer implements AutoCloseable {
     /** Each is tried in turn. The last is the latest that was asked for. */
     private List<Address> candidates;
 
+    private Address dialled;
     private int attempts;
     private final EventLoop loop;
     private final Bootstrap bootstrap;
@@ -29,10 +30,12 @@ public final class Dialer implements AutoCloseable {
 
     Dialer(Address address, LinkListener listener, EventLoop loop, Function<LinkListener, Bootstrap> bootstrapFor) {
         this.candidates = List.of(address);
+        this.dialled = address;
         this.loop = loop;
         this.bootstrap = bootstrapFor.apply(new LinkListener() {
             @Override
             public void opened(Link opened) {
+                answered();
                 link = opened;
                 listener.opened(opened);
                 if (closed) {
@@ -72,21 +75,22 @@ public final class Dialer implements AutoCloseable {
 
     private Address nextAddress() {
         synchronized (addresses) {
-            return candidates.get(Math.floorMod(attempts++, candidates.size()));
+            dialled = candidates.get(Math.floorMod(attempts++, candidates.size()));
+            return dialled;
         }
     }
 
-    private void answeredAt(Address address) {
+    /** Only an open link shows that the peer is there. Another node takes the connection too. */
+    private void answered() {
         synchronized (addresses) {
-            candidates = Stream.of(address, candidates.getLast()).distinct().toList();
+            candidates = Stream.of(dialled, candidates.getLast()).distinct().toList();
         }
     }
 
     /** Looks the name up on another thread, so that a slow name server cannot stall the links that work. */
     void connect() {
         Thread.startVirtualThread(() -> {
-            Address address = nextAddress();
-            InetSocketAddress resolved = address.resolve();
+            InetSocketAddress resolved = nextAddress().resolve();
             if (isDone()) {
                 return;
             }
@@ -97,7 +101,6 @@ public final class Dialer implements AutoCloseable {
             ChannelFuture attempt = bootstrap.connect(resolved);
             attempt.addListener(_ -> {
                 if (attempt.isSuccess()) {
-                    answeredAt(address);
                     attempt.channel().closeFuture().addListener(_ -> connectLater());
                 } else {
                     // There may be no channel to close, as when the process is out of files.

@@ -43,6 +43,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
 
     private final Channel channel;
     private final LinkListener listener;
+    private final @Nullable Addressee addressee;
     private final Runnable onAdmitted;
     private final Turns turns;
     private final Runnable flush = this::flush;
@@ -53,18 +54,33 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     /** What is sent in one turn of the loop leaves in one write. Guarded by this. */
     private @Nullable ByteBuf unsent;
 
-    private FramedLink(Channel channel, LinkListener listener, Turns turns, Runnable onAdmitted) {
+    private FramedLink(
+            Channel channel, @Nullable Addressee addressee, LinkListener listener, Turns turns, Runnable onAdmitted) {
+        this.addressee = addressee;
         this.channel = channel;
         this.listener = listener;
         this.turns = turns;
         this.onAdmitted = onAdmitted;
     }
 
-    /** {@code onAdmitted} runs once the peer has shown its certificate. */
-    static void install(Channel channel, SslContext tls, LinkListener listener, Turns turns, Runnable onAdmitted) {
-        FramedLink link = new FramedLink(channel, listener, turns, onAdmitted);
+    /**
+     * @param addressee the node that accepts the link, or null for any
+     * @param onAdmitted runs once the peer has shown its certificate
+     */
+    static void install(
+            Channel channel,
+            SslContext tls,
+            @Nullable Addressee addressee,
+            LinkListener listener,
+            Turns turns,
+            Runnable onAdmitted) {
+        FramedLink link = new FramedLink(channel, addressee, listener, turns, onAdmitted);
+        SslHandler handler = tls.newHandler(channel.alloc());
+        if (addressee != null && tls.isClient()) {
+            addressee.askFor(handler.engine());
+        }
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_BYTES_QUEUED / 2, MOST_BYTES_QUEUED));
-        channel.pipeline().addLast(new SilenceWatch(link::heartbeat, turns), tls.newHandler(channel.alloc()), link);
+        channel.pipeline().addLast(new SilenceWatch(link::heartbeat, turns), handler, link);
     }
 
     @Override
@@ -135,6 +151,11 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
             throws IOException, CertificateException {
         boolean isServer = channel.parent() != null;
         if (isServer && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            if (addressee != null
+                    && addressee.isMistakenIn(
+                            channel.pipeline().get(SslHandler.class).engine())) {
+                throw new CertificateException("it has this address for another node than " + addressee.node());
+            }
             queue(new byte[0]);
             open();
         }
@@ -143,7 +164,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused)
             throws IOException, CertificateException {
-        if (!open) {
+        if (!open && channel.isActive()) {
             open();
         }
         while (bytes.readableBytes() >= LENGTH_BYTES && channel.isActive()) {

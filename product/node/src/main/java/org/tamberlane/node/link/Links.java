@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.Role;
@@ -72,10 +73,15 @@ public final class Links implements AutoCloseable {
 
     /** Accepts links from now until {@link #close}, and returns the port. */
     public int listen(Address address, LinkListener listener) {
+        return listen(address, null, listener);
+    }
+
+    /** The same, but refuses a caller that asks for another node than {@code self}. */
+    public int listen(Address address, @Nullable String self, LinkListener listener) {
         var handshakes = new ConnectionLimit(() -> MOST_HANDSHAKES);
         return Port.open(address, loop, ConnectionLimit.ofFiles(1.0 / 2, 8192), (channel, place) -> {
             ConnectionLimit.Place handshake = Port.admit(channel, handshakes);
-            FramedLink.install(channel, serverTls, listener, turns, () -> {
+            FramedLink.install(channel, serverTls, addressee(self), listener, turns, () -> {
                 place.keep();
                 handshake.leave();
             });
@@ -84,6 +90,11 @@ public final class Links implements AutoCloseable {
 
     /** Keeps a link open to that address, dialling again whenever it is lost. */
     public Dialer dial(Address address, LinkListener listener) {
+        return dial(address, null, listener);
+    }
+
+    /** The same, but to no other node than {@code peer}, whoever has the address. */
+    public Dialer dial(Address address, @Nullable String peer, LinkListener listener) {
         Dialer dialer = new Dialer(
                 address,
                 listener,
@@ -92,16 +103,20 @@ public final class Links implements AutoCloseable {
                         .group(loop)
                         .channel(NioSocketChannel.class)
                         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                        .handler(initializer(own)));
+                        .handler(initializer(peer, own)));
         dialer.connect();
         return dialer;
     }
 
-    private ChannelInitializer<Channel> initializer(LinkListener listener) {
+    private static @Nullable Addressee addressee(@Nullable String node) {
+        return node == null ? null : new Addressee(node);
+    }
+
+    private ChannelInitializer<Channel> initializer(@Nullable String peer, LinkListener listener) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                FramedLink.install(channel, clientTls, listener, turns, () -> {});
+                FramedLink.install(channel, clientTls, addressee(peer), listener, turns, () -> {});
             }
         };
     }

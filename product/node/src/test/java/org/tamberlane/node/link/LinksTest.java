@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,31 @@ class LinksTest {
     void close() {
         client.close();
         server.close();
+    }
+
+    @Test
+    void followsAPeerPastAnotherNodeThatHasTakenItsAddress() throws InterruptedException {
+        var atOther = new Heard();
+        var old = new Address("127.0.0.1", server.listen(new Address("127.0.0.1", 0), "other", atOther));
+        var next = new Address("127.0.0.1", server.listen(new Address("127.0.0.1", 0), "wanted_1", atServer));
+
+        Dialer dialer = client.dial(old, "wanted_1", atClient);
+        assertThat(atClient.opened.poll(1, TimeUnit.SECONDS)).isNull();
+        dialer.expectAt(next);
+
+        atClient.opened.take().send(new byte[] {1});
+        assertThat(atServer.frames.take()).containsExactly(1);
+        assertThat(atOther.opened).isEmpty();
+    }
+
+    @Test
+    void linksWithANodeThatSendsOrChecksNoName() throws InterruptedException {
+        var named = new Address("127.0.0.1", server.listen(new Address("127.0.0.1", 0), "a", atServer));
+
+        client.dial(named, atClient);
+        client.dial(address, "a", atClient);
+
+        assertThat(atClient.opened.take()).isNotSameAs(atClient.opened.take());
     }
 
     @Test
