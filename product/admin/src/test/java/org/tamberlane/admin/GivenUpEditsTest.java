@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.Command;
@@ -181,8 +182,25 @@ class GivenUpEditsTest extends ApiTest {
     @ParameterizedTest
     @MethodSource("edits")
     void oneThatUndoesNothingIsMadeThoughItsSenderHasShutItsHalf(Request request) throws IOException {
+        if (request.body().contains("advertiser")) {
+            passSeconds(121);
+            shard.catchUp();
+        }
         assertThat(sendHalfClosed(request)).isEqualTo(200);
         assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PUT /v1/campaigns/a, application/json",
+        "POST /v1/campaigns, application/x-ndjson",
+        "PATCH /v1/campaigns, application/x-ndjson"
+    })
+    void aCreationThatIsReadOnlyAfterItsSenderLeftUndoesNoLaterOne(String line, String type) throws IOException {
+        String firstTry = campaign("a").put("daily_budget", 900).toString();
+
+        assertThat(sendHalfClosed(new Request(line, type, firstTry))).isEqualTo(503);
+        assertThat(stored()).isEqualTo("100.00 active");
     }
 
     @Test

@@ -17,16 +17,22 @@ import org.tamberlane.campaign.json.Json;
  * A valid edit, not yet committed.
  *
  * @param pinned the parts that must stay as in {@code before} until it is
+ * @param mayCreate its request may have been sent to create the campaign
  */
-record Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write, Set<Merge.Part> pinned) {
+record Change(
+        @Nullable PackedCampaign before,
+        PackedCampaign after,
+        CampaignWrite write,
+        Set<Merge.Part> pinned,
+        boolean mayCreate) {
     static final long OUTLINES_BYTES = 800;
 
-    Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write) {
-        this(before, after, write, Set.of());
+    Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write, boolean mayCreate) {
+        this(before, after, write, Set.of(), mayCreate);
     }
 
     Change pinning(Set<Merge.Part> parts) {
-        return new Change(before, after, write, parts);
+        return new Change(before, after, write, parts, mayCreate);
     }
 
     /** In the order in which a bulk edit commits them. */

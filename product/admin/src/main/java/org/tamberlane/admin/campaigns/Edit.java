@@ -41,7 +41,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
     Change against(@Nullable PackedCampaign stored) {
         PackedCampaign wanted = wanted(stored);
         if (stored != null && wanted.sameSettings(stored)) {
-            return new Change(stored, stored, new CampaignWrite(stored, stored.version()));
+            return new Change(stored, stored, new CampaignWrite(stored, stored.version()), false);
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
@@ -57,7 +57,8 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, write(stored, wanted));
+        // Every creation names the advertiser, which no other edit needs to.
+        return new Change(stored, wanted, write(stored, wanted), json.hasNonNull("advertiser"));
     }
 
     /** Only an edit that names a version minds what else was written meanwhile. */

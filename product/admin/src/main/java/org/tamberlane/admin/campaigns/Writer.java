@@ -92,7 +92,9 @@ record Writer(Sender sender, boolean refusesSteep) {
                 CampaignBook book =
                         books.state().campaignsById().get(change.after().id());
                 long sinceMillis = books.state().timeline().ledgerMillis() - RECENT_MILLIS;
-                return book != null && book.lastSet().anySince(parts, sinceMillis);
+                return book != null
+                        && (book.lastSet().anySince(parts, sinceMillis)
+                                || (change.mayCreate() && book.lastSet().wasCreatedSince(sinceMillis)));
             });
         });
     }

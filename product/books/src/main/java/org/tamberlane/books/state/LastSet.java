@@ -13,6 +13,7 @@ public final class LastSet {
     /** For a part that no edit has set since the campaign was created or loaded. */
     private long earlierMillis;
 
+    private long createdMillis = Long.MIN_VALUE;
     private long @Nullable [] millisByPart;
 
     LastSet(long loadedMillis) {
@@ -25,7 +26,12 @@ public final class LastSet {
                 .anyMatch(part -> (millis == null ? earlierMillis : millis[part.ordinal()]) >= sinceMillis);
     }
 
+    public boolean wasCreatedSince(long sinceMillis) {
+        return createdMillis >= sinceMillis;
+    }
+
     void noteCreation() {
+        createdMillis = earlierMillis;
         earlierMillis = Long.MIN_VALUE;
     }
 
