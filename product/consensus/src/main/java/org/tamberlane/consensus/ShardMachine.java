@@ -122,6 +122,11 @@ final class ShardMachine<R> extends BaseStateMachine {
         Durable.syncTree(storage.getStorageDir().getCurrentDir().toPath());
         Durable.syncTree(folder.snapshots());
         folder.syncNames();
+        try {
+            folder.markDamagedEnd();
+        } catch (IOException e) {
+            LOG.warn("Could not check the end of the log", e);
+        }
         load();
     }
 

@@ -1,12 +1,15 @@
 package org.tamberlane.consensus.storage;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.SizeInBytes;
@@ -18,6 +21,7 @@ import org.tamberlane.consensus.gate.Gate;
  */
 public final class ShardFolder implements Gate.Disk {
     private static final String FENCE = "fence-";
+    private static final String OPEN_SEGMENT = "log_inprogress_";
     private static final long GROUP_ID_PREFIX = 0x74616d6265726c61L;
     private static final int TRIAL_BYTES = 16 << 20;
 
@@ -59,9 +63,24 @@ public final class ShardFolder implements Gate.Disk {
         return new CommitMark(root.resolve("committed"));
     }
 
-    /** The furthest commit mark that a start has found the log to be short of. */
+    /** The furthest entry that may be committed, and that a start has found the log to be short of. */
     public CommitMark lostMark() {
         return new CommitMark(root.resolve("lost"));
+    }
+
+    /** Sets the {@link #lostMark} if damage has hit the newest entries, which no commit mark may cover. Ratis will cut them off. */
+    public void markDamagedEnd() throws IOException {
+        File[] open = root.resolve("current").toFile().listFiles((_, name) -> name.matches(OPEN_SEGMENT + "\\d{1,18}"));
+        for (File file : open == null ? new File[0] : open) {
+            OptionalInt sound = new OpenSegment(Files.readAllBytes(file.toPath())).entriesBeforeDamage();
+            long damaged = Long.parseLong(file.getName().substring(OPEN_SEGMENT.length())) + sound.orElse(0);
+            if (sound.isPresent()
+                    && damaged > lostMark().read().map(TermIndex::getIndex).orElse(-1L)) {
+                lostMark().write(TermIndex.valueOf(0, damaged));
+                Durable.sync(lostMark().file());
+                syncNames();
+            }
+        }
     }
 
     public Replacements replacements() {
