@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
@@ -49,6 +50,7 @@ public final class Replica<R> implements Closeable {
     private static final long SEED_INDEX = 1_000;
 
     private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration EPOCH_PATIENCE = Duration.ofSeconds(5);
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
@@ -59,6 +61,7 @@ public final class Replica<R> implements Closeable {
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
     private final Map<String, Prober> probersByPeer = new TreeMap<>();
+    private final ReplicatedState<R> firstShard;
     private final Thread watch;
     private volatile boolean running;
 
@@ -95,6 +98,8 @@ public final class Replica<R> implements Closeable {
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
             guards.add(guard);
         }
+        firstShard = shards.getFirst();
+        replayToEpoch();
         running = true;
         guards.forEach(transport::admit);
         settings.members().keySet().stream()
@@ -204,6 +209,19 @@ public final class Replica<R> implements Closeable {
         });
     }
 
+    /** A disk without founders' marks should know its epoch before it talks. A snapshot has that, or the log's first entries. */
+    private void replayToEpoch() throws IOException {
+        ReplicatedLog<R> log = logs.getFirst();
+        long startNanos = System.nanoTime();
+        while (origin().equals(Origin.UNNAMED)
+                && firstShard.epoch().isEmpty()
+                && log.appliedIndex() < log.committedIndex()
+                && System.nanoTime() - startNanos < EPOCH_PATIENCE.toNanos()) {
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+        lineage.learnEpoch(firstShard.epoch().orElse(0));
+    }
+
     private ShardMachine<R> loadOrSetAside(ShardFolder folder, ReplicatedState<R> state) throws IOException {
         try {
             return load(folder, state);
@@ -255,9 +273,12 @@ public final class Replica<R> implements Closeable {
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
+                lineage.learnEpoch(firstShard.epoch().orElse(0));
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException("Raft stopped, because of the error logged above"));
+        } catch (IOException e) {
+            fail(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

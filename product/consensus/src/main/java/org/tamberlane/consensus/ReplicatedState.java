@@ -3,6 +3,7 @@ package org.tamberlane.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.OptionalLong;
 
 /**
  * The deterministic state behind one shard's log. {@link #apply}, {@link #beginSnapshot} and {@link #restore} are never
@@ -27,6 +28,14 @@ public interface ReplicatedState<R> {
 
     /** False while data that a restored snapshot refers to is still being fetched. The replica won't lead until then. */
     boolean isWhole();
+
+    /**
+     * The millisecond in which this history began, which is the same on all its replicas. Zero if it has none, and empty
+     * until the entry that sets it has been applied. Any thread may call it.
+     */
+    default OptionalLong epoch() {
+        return OptionalLong.of(0);
+    }
 
     /** The state as of {@link #beginSnapshot}. */
     interface Snapshot {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.ledger.backup.Backup;
 
 /** An operator's slips with {@code ledger init} and {@code ledger restore}. */
@@ -97,6 +98,34 @@ class OtherHistoryTest {
         fleet.awaitReady("a", "b");
     }
 
+    @Test
+    void aDiskFromBeforeARestoreStopsThoughAnEarlierReleaseMadeBothLedgers() throws Exception {
+        String backup = backUp("backup");
+        stopAsAnEarlierRelease();
+        Path disk = fleet.config().ledger("c").dataDir();
+        Path oldDisk = Files.move(disk, folder.resolve("old-disk"));
+        fleet.wipe(ALL);
+        for (String name : ALL) {
+            fleet.onDisk(name, "restore", backup);
+        }
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+        stopAsAnEarlierRelease();
+        fleet.wipe("c");
+        fleet.start(ALL);
+        fleet.through("a", "vouch", "a");
+        fleet.through("b", "vouch", "b");
+        fleet.awaitReady(ALL);
+
+        fleet.stop("c");
+        fleet.wipe("c");
+        Files.move(oldDisk, disk);
+        fleet.start("c");
+
+        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN).hasMessageContaining("or restored at 2");
+        fleet.awaitReady("a", "b");
+    }
+
     /** It would stop within a second, unless its Raft port is cut off. Here nothing acts on its failure. */
     @Test
     void aNodeThatOutlivesItsLedgerPassesNoEditToTheNextOne() throws Exception {
@@ -126,6 +155,24 @@ class OtherHistoryTest {
             long booksMillis =
                     fleet.shard("a", shard).read(books -> books.reports().wallMillis());
             assertThat(takenAt).isBeforeOrEqualTo(Instant.ofEpochMilli(booksMillis));
+        }
+    }
+
+    /** Leaves disks that have no origin, and whose commit marks cover all so far. */
+    private void stopAsAnEarlierRelease() throws IOException {
+        long committed = fleet.shard("a", 0).log().committedIndex();
+        for (String name : ALL) {
+            var shard = new ShardFolder(new DataDir(fleet.config().ledger(name).dataDir()).log(), 0);
+            await().atMost(TestFleet.PATIENCE)
+                    .until(() -> shard.commitMark()
+                            .read()
+                            .filter(mark -> mark.getIndex() >= committed)
+                            .isPresent());
+        }
+        fleet.stop(ALL);
+        for (String name : ALL) {
+            Files.delete(fleet.config().ledger(name).dataDir().resolve("origin"));
+            Files.delete(fleet.config().ledger(name).dataDir().resolve("origin.copy"));
         }
     }
 

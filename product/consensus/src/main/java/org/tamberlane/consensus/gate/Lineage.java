@@ -64,6 +64,13 @@ public final class Lineage {
         needed = members / 2;
     }
 
+    /** Takes the epoch of this replica's own state, if nothing else names its history. */
+    public synchronized void learnEpoch(long epoch) throws IOException {
+        if (epoch != 0 && own.equals(Origin.UNNAMED)) {
+            become(own.withEpoch(epoch));
+        }
+    }
+
     /** @throws IOException if the disk fails, or if this node must stop */
     public synchronized void hear(String peer, Origin origin, long nowNanos) throws IOException {
         heardByPeer.put(peer, new Heard(origin, nowNanos));
@@ -118,7 +125,8 @@ public final class Lineage {
                     if (own.stage() == Stage.PREPARED) {
                         disk.disown();
                     }
-                    become(origin);
+                    // Peers that know no epoch are kin of any, so only its own state can tell this disk's.
+                    become(origin.withEpoch(0));
                     return;
                 }
             }

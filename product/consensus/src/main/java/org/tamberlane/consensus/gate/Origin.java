@@ -3,6 +3,7 @@ package org.tamberlane.consensus.gate;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,8 +17,10 @@ import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
  *
  * @param seed what the log starts from, in words that are the same on every founder
  * @param founders their marks by name. A prepared disk has only its own.
+ * @param epoch names a history that has no founders' marks, by the millisecond in which its state says that it began. Zero
+ *     if that is not known.
  */
-public record Origin(Stage stage, String seed, Map<String, Long> founders) {
+public record Origin(Stage stage, String seed, Map<String, Long> founders, long epoch) {
     /** The order is part of the format. */
     public enum Stage {
         /** An empty disk, which joins the history that its peers have. */
@@ -38,12 +41,19 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders) {
         founders = Map.copyOf(founders);
     }
 
+    public Origin(Stage stage, String seed, Map<String, Long> founders) {
+        this(stage, seed, founders, 0);
+    }
+
     public static Origin prepared(String seed, String name, long mark) {
         return new Origin(Stage.PREPARED, seed, Map.of(name, mark));
     }
 
     /** Whether both have one history. Founders may each have heard other peers, but any two heard one in common. */
     public boolean isKinOf(Origin other) {
+        if (isUnmarked() && other.isUnmarked()) {
+            return epoch == other.epoch || epoch == 0 || other.epoch == 0;
+        }
         return stage == Stage.FOUNDED
                 && other.stage == Stage.FOUNDED
                 && (equals(other) || (sharesFounderWith(other) && !excludes(other)));
@@ -57,14 +67,23 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders) {
         return (stage == Stage.FOUNDED && other.stage == Stage.FOUNDED) ? !isKinOf(other) : excludes(other);
     }
 
+    Origin withEpoch(long newEpoch) {
+        return new Origin(stage, seed, founders, newEpoch);
+    }
+
+    private boolean isUnmarked() {
+        return stage == Stage.FOUNDED && founders.isEmpty();
+    }
+
     boolean sharesFounderWith(Origin other) {
         return founders.entrySet().stream().anyMatch(other.founders.entrySet()::contains);
     }
 
     /** Follows a node's name, for the operator. */
     public String describe() {
-        if (equals(UNNAMED)) {
-            return "belongs to a ledger that an earlier release founded";
+        if (isUnmarked()) {
+            return "belongs to a ledger that an earlier release founded"
+                    + (epoch == 0 ? "" : " or restored at " + Instant.ofEpochMilli(epoch));
         }
         return switch (stage) {
             case BLANK -> "has an empty disk, and belongs to no ledger yet";
@@ -83,6 +102,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders) {
             out.writeUTF(name);
             out.writeLong(mark);
         });
+        out.writeLong(epoch);
         return out.toByteArray();
     }
 
@@ -99,7 +119,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders) {
         for (int left = in.readUnsignedShort(); left > 0; left--) {
             founders.put(in.readUTF(), in.readLong());
         }
-        return new Origin(Stage.values()[stage], seed, founders);
+        return new Origin(Stage.values()[stage], seed, founders, in.available() > 0 ? in.readLong() : 0);
     }
 
     private boolean excludes(Origin other) {

@@ -19,7 +19,7 @@ class OriginFileTest {
     private static final Origin ORIGIN = new Origin(Origin.Stage.FOUNDED, "an init", Map.of("a", 1L, "b", 2L));
 
     @Test
-    void theDisksOfTwoLedgersThatAnEarlierReleaseFoundedAreStillKin(@TempDir Path folder) throws IOException {
+    void theDisksOfTwoLedgersThatHaveNeitherOriginNorEpochAreStillKin(@TempDir Path folder) throws IOException {
         List<Origin> origins = new ArrayList<>();
         for (String ledger : List.of("one", "other")) {
             Path logs = folder.resolve(ledger).resolve("log");
@@ -29,6 +29,19 @@ class OriginFileTest {
 
         expectToFail(
                 () -> assertThat(origins.getFirst().isKinOf(origins.getLast())).isFalse());
+    }
+
+    @Test
+    void anEpochIsKeptAndTellsUnmarkedDisksApart(@TempDir Path folder) throws IOException {
+        var file = new OriginFile(folder.resolve("log"));
+        file.write(new Origin(Origin.Stage.FOUNDED, "", Map.of(), 7));
+
+        assertThat(file.read().isKinOf(new Origin(Origin.Stage.FOUNDED, "", Map.of(), 7)))
+                .isTrue();
+        assertThat(file.read().isKinOf(new Origin(Origin.Stage.FOUNDED, "", Map.of(), 8)))
+                .isFalse();
+        assertThat(file.read().isKinOf(Origin.UNNAMED)).isTrue();
+        assertThat(file.read().isKinOf(ORIGIN)).isFalse();
     }
 
     @Test

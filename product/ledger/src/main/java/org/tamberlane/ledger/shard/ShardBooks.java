@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -47,6 +48,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private Books books;
     private volatile CampaignNumbers campaignNumbers;
     private volatile boolean awaitsRestore;
+    private volatile OptionalLong epoch = OptionalLong.empty();
     private volatile boolean knowsDate;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
@@ -141,6 +143,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
             feedPosition = books.state().feedPosition();
+            if (epoch.isEmpty()) {
+                noteEpoch();
+            }
             appliedNanos = System.nanoTime();
             return results;
         } finally {
@@ -196,6 +201,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return knowsDate && isMigrated && !awaitsRestore;
     }
 
+    @Override
+    public OptionalLong epoch() {
+        return epoch;
+    }
+
     CampaignNumbers campaignNumbers() {
         return campaignNumbers;
     }
@@ -240,6 +250,13 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         history.blocks().awaitWhole();
     }
 
+    /** Until it is restored, a backup has the epoch of the ledger that was lost. */
+    private void noteEpoch() {
+        epoch = knowsDate && !awaitsRestore
+                ? OptionalLong.of(books.state().epochs().getLast().tag())
+                : OptionalLong.empty();
+    }
+
     private void replace(Books replacement, long winLogEnd) {
         awaitWhole();
         lock.lock();
@@ -250,6 +267,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             knowsDate = books.reports().wallMillis() > 0;
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
+            noteEpoch();
             winLog.moveEnd(winLogEnd);
             history.blocks().moveEnd(books.state().history().end());
         } finally {
