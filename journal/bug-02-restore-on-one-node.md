@@ -21,4 +21,13 @@ carry it too. A node stops once a majority is foreign to it, which a healthy maj
 **Tests.** `LineageTest` runs the rules in random orders. `OtherHistoryTest` makes the slips on real ledger nodes. `ops_restore_on_one_node` passes.
 
 **Cost.** A file `origin` in the data folder, and about 100 bytes on each Raft call, though not on each entry. A founding that lacks a node waits 2 s for it.
-Two ledgers that earlier releases founded or restored still can't be told apart, until one is restored by this release.
+
+## Ledgers of an earlier release
+
+Those have no marks, but their books have an [epoch](epochs.md), which differs with each founding and restore. So a disk without marks adds its first shard's epoch to its origin, and two that know different epochs are foreign.
+A start replays up to its commit mark, for 5 s at most, to learn that before it talks. A backup that awaits its restore has none yet, and an empty disk takes it from its own books and not from a peer.
+One that knows no epoch is kin of any, so the upgrade still needs no step.
+
+`OtherHistoryTest.aDiskFromBeforeARestoreStopsThoughAnEarlierReleaseMadeBothLedgers` and `ops_disk_of_an_earlier_release`, which runs the last release, show it. It costs 8 bytes a call.
+
+**Still open.** A node that still runs the last release names no epoch. Nor do books that 0.1.0 founded or restored, or a disk that stopped before its commit mark had reached its epoch's first entry.

@@ -59,6 +59,29 @@ The same tester queued 3,500 connections ahead of three edits at a frozen node. 
 Now a connection's first request is dated from when its port began on that unbroken queue. A longer fixed window would only have moved the number. `edits_woken_behind_queue` shows it, and `StalledNodeTest` has the rule.
 A later request on a connection that was kept alive is still dated from when it is read.
 
+## A creation that was held back
+
+A creation marked no part, so that a client which half-closes could edit its new campaign. But a first try at creating it, held back by the network, then replaced what a second try had created.
+Now a write from a closed connection that names the advertiser, as every creation must, is refused for 2 minutes after the creation. Patches that don't are made as before.
+`GivenUpEditsTest.aCreationThatIsReadOnlyAfterItsSenderLeftUndoesNoLaterOne` has it. Two cases of an older test expected such a write to be made, and now wait out the 2 minutes. It costs 8 bytes a campaign.
+
+Marks for an import's unchanged rows were weighed again, and not built. Only the log reaches every replica, so an import of 40,000 rows that changes ten would take 41 commits and their holds, in place of one.
+One mark for the whole shard is cheap, but an import every minute would then refuse half-closed raises for good.
+
+## Why the rest conflicts with other promises
+
+Each case has two runs that the deciding node can't tell apart, and a promise that fixes the answer in one of them.
+
+| The given-up request | Looks the same as | Which must be made because |
+|---|---|---|
+| A raise that a proxy held back on an open connection | A raise that was just sent | Any valid edit is |
+| A raise whose sender left after the node's last check | One whose sender still waits | No other write may keep a patch out. Yielding on every try lets a stream of edits do that. |
+| A cut that lay in a frozen node, on an open connection | A cut that was sent after the raise, to the same frozen node | A cut holds within 2 s of the node's waking, through other edits |
+| A pause that waited for a leader, and commits after a resume | A pause that arrived after that resume, whose sender does not wait | The same, through elections |
+
+The first needs something from the client, which a version or a key gives. Two can be narrowed. The first try of the second could yield to a pause that changed nothing, if snapshots kept `LastSet`.
+The last could be ordered by arrival, if an edit waited for the earlier holds on its campaign. We built neither: each makes more edits wait for others, and leaves the case open.
+
 ## Still possible
 
 Each has a test whose name starts with `knownIssue`.

@@ -18,3 +18,6 @@ A deadline on stops was dropped, since a second try would leave a gap between tw
 
 **Cost.** Format 6. A start takes two commits in a row with one shard and three with more, where it took one. A stop takes one, and a second if the shards differ.
 A shard that stops itself after a failed command then stopped them all, which [a later fix](bug-failed-command-stops-fleet.md) undid. Shards that are apart at the upgrade all stop. Until then they can still part, and reads say so.
+
+**Before format 6.** A tester read that a start has no number there, and that its sender was checked only once. One that waited for a leader was sent after its sender had left, and undid a later stop.
+It is now checked again before a late send, as an edit is (`GivenUpEditsTest.beforeFormat6AStartThatWaitedForALeaderUndoesNoStop`). Shards that had it already stay started, which reads show as apart. One that is on its way to the log can't be recalled in those formats.

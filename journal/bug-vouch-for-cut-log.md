@@ -10,4 +10,11 @@ Dropping the witness mark would have been simpler, but then the node would not c
 
 **Tests.** `ReplicaTest.aLogThatHasLostCommittedEntriesCannotBeVouchedFor`, and `ops_vouch_for_cut_log`.
 
-**Still open.** The commit mark is written every 2 s and not synced. Damage to entries newer than the mark looks like a torn write, and such a log can be vouched for. So can an old copy of a disk: only the peers that are down know better, and `vouch` exists to go on without them. `ReplicaTest.knownIssueAnOldCopyCanBeVouchedFor` shows that.
+**Damage past the mark.** The mark is written every 2 s and not synced, so damage to newer entries passed for a torn write. With the mark deleted and no wait before the crash, the same script lost all 30 wins again.
+The two differ on disk. Ratis appends into zeros, so a torn write leaves zeros: from some byte on, or in whole sectors. `OpenSegment` reads the newest file before Ratis cuts it, and a bad entry with neither sets the same mark of loss.
+`OpenSegmentTest` flips each bit and tears at each byte and sector. The script's node now refuses. It costs a second read of up to 16 MB a shard at a start. A disk that tears a write into garbage, and not zeros, can't be vouched for.
+
+A mark at each sync was rejected. It is one more write on the path of every commit, and a crash during a truncation would leave it too high.
+
+**Still open.** Damage past the mark that leaves zeros, shortens the file, can't be read, or hits the last entry's length looks like a torn write.
+An old copy can't be detected at all. Copy a disk, go on, and put the copy back while the peers that took the later entries are down. Every byte that the running nodes can read is the same as if the node had stopped at the copy, which is the case that `vouch` exists for. `ReplicaTest.knownIssueAnOldCopyCanBeVouchedFor` shows that.
