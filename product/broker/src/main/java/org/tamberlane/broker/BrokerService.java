@@ -145,7 +145,8 @@ final class BrokerService implements Service {
             Address address = fleet.route(node.self(), ledger.linkAddress());
             dialersByName
                     .computeIfAbsent(
-                            ledger.name(), name -> node.links().dial(address, ledgers.named(name, broker::fromLedger)))
+                            ledger.name(),
+                            name -> node.links().dial(address, name, ledgers.named(name, broker::fromLedger)))
                     .expectAt(address);
         }
         gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).close());

@@ -343,6 +343,25 @@ class ReplicaTest {
     }
 
     @Test
+    void aLogThatIsDamagedPastItsCommitMarkCannotBeVouchedFor() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.stop(ALL);
+        Files.deleteIfExists(new ShardFolder(cluster.disk("a"), 0).commitMark().file());
+        Path open = files("a", "log_inprogress_.*").getFirst();
+        byte[] bytes = Files.readAllBytes(open);
+        bytes[20] ^= 1;
+        Files.write(open, bytes);
+
+        cluster.start("a");
+        assertThatThrownBy(() -> cluster.log("a").vouch()).hasMessageContaining("log is damaged");
+
+        cluster.start("b", "c", "d", "e");
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void aLogThatHasLostCommittedEntriesCannotBeVouchedFor() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(150, 4);
