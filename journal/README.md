@@ -262,6 +262,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
 | [bug-failed-command-stops-fleet](bug-failed-command-stops-fleet.md) | A failed command stopped every shard |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
+| [bug-first-snapshot-race](bug-first-snapshot-race.md) | A look for snapshots failed beside the first one |
 | [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
 | [bug-funnel-after-restore](bug-funnel-after-restore.md) | After a restore, the funnel blamed pacing |
@@ -278,10 +279,12 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |
+| [bug-replace-nobody](bug-replace-nobody.md) | `ledger replace` reported success for a member that never was |
 | [bug-restore-repeats-bid-ids](bug-restore-repeats-bid-ids.md) | Two bids had one id after three restores |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
 | [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
+| [bug-slow-syncs-elect-nobody](bug-slow-syncs-elect-nobody.md) | A ledger went through a term a second without a leader |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |

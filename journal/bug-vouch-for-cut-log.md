@@ -12,7 +12,7 @@ Dropping the witness mark would have been simpler, but then the node would not c
 
 **Damage past the mark.** The mark is written every 2 s and not synced, so damage to newer entries passed for a torn write. With the mark deleted and no wait before the crash, the same script lost all 30 wins again.
 The two differ on disk. Ratis appends into zeros, so a torn write leaves zeros: from some byte on, or in whole sectors. `OpenSegment` reads the newest file before Ratis cuts it, and a bad entry with neither sets the same mark of loss.
-`OpenSegmentTest` flips each bit and tears at each byte and sector. The script's node now refuses. It costs a second read of up to 16 MB a shard at a start. A disk that tears a write into garbage, and not zeros, can't be vouched for.
+`OpenSegmentTest` flips each bit and tears at each byte and sector, and `ReplicaTest.aLogThatIsDamagedPastItsCommitMarkCannotBeVouchedFor` has Ratis's own file. The script's node now refuses. It costs a second read of up to 16 MB a shard at a start. A disk that tears a write into garbage, and not zeros, can't be vouched for.
 
 A mark at each sync was rejected. It is one more write on the path of every commit, and a crash during a truncation would leave it too high.
 
