@@ -102,6 +102,8 @@ local MOST_NOTED_BYTES = 1 << 20
 local MOST_WAITING_BYTES = 64 << 20
 local COURIERS = 64
 local MOST_FAILURES = 5
+-- HAProxy ends a connection with one of these when no bidder answered: with 400 if the sender had closed.
+local OWN_ERRORS = { ["400"] = true, ["502"] = true, ["504"] = true }
 
 -- The relays that have ended with requests unanswered, in a queue.
 local waiting, first, last, waiting_bytes = {}, 1, 0, 0
@@ -159,7 +161,9 @@ function Relay:strike_off()
 end
 
 function Relay:note_answer(line)
-    if self.answered < self.asked and line:find("HTTP/1%.%d [2-5]%d%d [%a -]*\r$") then
+    local status = self.answered < self.asked and line:match("HTTP/1%.%d ([2-5]%d%d) [%a -]*\r$")
+    if status then
+        self.last_failed = OWN_ERRORS[status] and self.targets[self.answered + 1]
         self:strike_off()
     end
 end
@@ -254,6 +258,10 @@ function Relay:note_unsent(txn)
 end
 
 function Relay:leave_to_couriers()
+    if self.last_failed then
+        self.targets[self.answered], self.answered = self.last_failed, self.answered - 1
+        self.bytes = self.bytes + size_of(self.last_failed)
+    end
     if waiting_bytes < MOST_WAITING_BYTES and self:next_notice() then
         self.unfinished, self.failures = {}, 0
         enqueue(self)

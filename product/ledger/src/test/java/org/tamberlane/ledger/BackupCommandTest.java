@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.ledger.cli.BackupCommand;
 import picocli.CommandLine;
 
@@ -59,6 +62,21 @@ class BackupCommandTest {
         backUp(folder.resolve("ledger.zip"));
 
         assertThat(Files.getOwner(folder.resolve("ledger.zip.lock"))).isEqualTo(Files.getOwner(folder));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rwxr-xr-x, rw-------", "rwxrwx---, rw--w----"})
+    void theLockIsOpenToAGroupThatSharesTheFolder(String ofFolder, String ofLock) throws Exception {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString(ofFolder));
+        if (Files.getAttribute(folder, "unix:uid").equals(0)) {
+            Files.setAttribute(folder, "unix:gid", 65_534);
+        }
+
+        backUp(folder.resolve("ledger.zip"));
+
+        Path lock = folder.resolve("ledger.zip.lock");
+        assertThat(Files.getPosixFilePermissions(lock)).isEqualTo(PosixFilePermissions.fromString(ofLock));
+        assertThat(Files.getAttribute(lock, "unix:gid")).isEqualTo(Files.getAttribute(folder, "unix:gid"));
     }
 
     @Test

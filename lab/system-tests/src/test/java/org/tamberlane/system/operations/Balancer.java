@@ -98,6 +98,15 @@ final class Balancer implements AutoCloseable {
     }
 
     static Balancer nginx(Path dir, List<Bidder> bidders, Front front) throws Exception {
+        return nginx(dir, bidders, front, "master_process off;");
+    }
+
+    /** Signals go to its master process. */
+    static Balancer reloadableNginx(Path dir, List<Bidder> bidders) throws Exception {
+        return nginx(dir, bidders, Front.PLAIN, "");
+    }
+
+    private static Balancer nginx(Path dir, List<Bidder> bidders, Front front, String settings) throws Exception {
         int port = freePort();
         List<String> folders = Stream.of("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
                 .map(kind -> kind + "_temp_path " + dir.resolve("nginx-temp") + ";")
@@ -107,9 +116,10 @@ final class Balancer implements AutoCloseable {
         String text = addressed("nginx.conf", bidders)
                 .replace("listen 8080", front == Front.PLAIN ? "listen 8080" : tls)
                 .replace("listen 8080", "listen 127.0.0.1:" + port)
+                .replace("worker_processes auto", "worker_processes 1")
                 .replace("\nhttp {", "\nhttp { " + String.join(" ", folders));
         Path file = Files.writeString(dir.resolve("nginx.conf"), text);
-        String foreground = "daemon off; master_process off; pid " + dir.resolve("nginx.pid") + ";";
+        String foreground = "daemon off; " + settings + " pid " + dir.resolve("nginx.pid") + ";";
         return new Balancer(
                 "nginx", port, dir, new ProcessBuilder(NGINX.toString(), "-c", file.toString(), "-g", foreground));
     }
@@ -159,7 +169,9 @@ final class Balancer implements AutoCloseable {
 
     @Override
     public void close() {
+        List<ProcessHandle> workers = process.descendants().toList();
         process.destroyForcibly();
+        workers.forEach(ProcessHandle::destroyForcibly);
     }
 
     static boolean isListening(int port) {

@@ -97,6 +97,21 @@ class HastySendersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nginxKeepsPipelinedWinsThroughAReload(boolean senderLeaves) throws Exception {
+        try (Balancer balancer = Balancer.reloadableNginx(dir, Collections.nCopies(3, sound));
+                Socket sender = balancer.connect()) {
+            send(sender, win("slow").repeat(6) + win("last"));
+            if (senderLeaves) {
+                sender.getOutputStream().close();
+            }
+            TestCluster.await("the first win", PATIENCE, () -> wins.contains("slow"));
+            balancer.signal("HUP");
+            TestCluster.await("the last win", PATIENCE, () -> wins.contains("last"));
+        }
+    }
+
     @Test
     void knownIssueHaproxyDropsWinsOnAConnectionThatBeganWithABidRequest() throws Exception {
         try (Balancer balancer = start("haproxy", Collections.nCopies(3, sound), Front.PLAIN)) {
@@ -172,6 +187,23 @@ class HastySendersTest {
         }
     }
 
+    /** A bidder that dies after reading ends its connection in the ordinary way, and not with a reset. */
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void aWinWhoseSenderHasClosedOutlivesTheBidderThatHadReadIt(String program) throws Exception {
+        var dying = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        List<String> sent = new ArrayList<>();
+        var stillHealthy = new Bidder(dying.getLocalPort(), sound.healthPort());
+        try (dying;
+                Balancer balancer = start(program, List.of(stillHealthy, sound, sound), Front.PLAIN)) {
+            Thread.startVirtualThread(() -> readAndHangUp(dying));
+            for (int i = 0; i < WINS; i++) {
+                sent.addAll(sendAndLeave(balancer, Front.PLAIN, "", 1, false));
+            }
+            TestCluster.await("every win", PATIENCE, () -> wins.containsAll(sent));
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"haproxy, TLS, TLSv1.2", "haproxy, TLS_WITHOUT_TICKETS, TLSv1.3", "nginx, TLS, TLSv1.3"})
     void winsArriveFromTlsSendersThatCloseWithoutReading(String program, Front front, String version) throws Exception {
@@ -227,6 +259,16 @@ class HastySendersTest {
         }
         balancer.signal("CONT");
         return names;
+    }
+
+    private static void readAndHangUp(ServerSocket server) {
+        while (!server.isClosed()) {
+            try (Socket taken = server.accept()) {
+                head(taken);
+            } catch (IOException _) {
+                // A health check ends with a reset.
+            }
+        }
     }
 
     private static SSLSocket secured(Socket tcp) throws Exception {

@@ -6,12 +6,16 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import org.tamberlane.admin.cli.AdminClient;
@@ -50,7 +54,7 @@ public final class BackupCommand extends AdminCommand {
         }
     }
 
-    /** It stays, since a run that had opened a deleted one would lock nobody out. So root leaves it to the folder's owner. */
+    /** It stays, since a run that had opened a deleted one would lock nobody out. So those who may write in its folder get it. */
     private Path lockFile() throws IOException {
         Path lock = Path.of(file + ".lock").toAbsolutePath();
         try {
@@ -58,9 +62,19 @@ public final class BackupCommand extends AdminCommand {
         } catch (FileAlreadyExistsException _) {
             return lock;
         }
-        if (Files.getAttribute(lock, "unix:uid").equals(0)) {
-            Object owner = Files.getAttribute(lock.resolveSibling("."), "unix:uid");
-            Files.setAttribute(lock, "unix:uid", owner, LinkOption.NOFOLLOW_LINKS);
+        PosixFileAttributes folder = Files.readAttributes(lock.resolveSibling("."), PosixFileAttributes.class);
+        var view = Files.getFileAttributeView(lock, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        boolean isRoots = Files.getAttribute(lock, "unix:uid").equals(0);
+        try {
+            view.setGroup(folder.group());
+            if (folder.permissions().contains(PosixFilePermission.GROUP_WRITE)) {
+                view.setPermissions(PosixFilePermissions.fromString("rw--w----"));
+            }
+        } catch (FileSystemException _) {
+            // This user is not of the folder's group.
+        }
+        if (isRoots) {
+            view.setOwner(folder.owner());
         }
         return lock;
     }
