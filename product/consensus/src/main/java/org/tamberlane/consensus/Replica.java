@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.util.ExitUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Lineage;
@@ -51,6 +53,14 @@ public final class Replica<R> implements Closeable {
 
     private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration EPOCH_PATIENCE = Duration.ofSeconds(5);
+
+    static {
+        // Ratis would end the process if it can't listen, which a node takes for a request to stop.
+        // The first use of that class replaces the handler.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
+        ExitUtils.disableSystemExit();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
+    }
 
     private final ReplicaSettings settings;
     private final Consumer<Throwable> onFailure;
@@ -88,7 +98,14 @@ public final class Replica<R> implements Closeable {
         RaftServerConfigKeys.setStorageDir(
                 properties,
                 List.of(Files.createDirectories(settings.directory()).toFile()));
-        server.start();
+        try {
+            server.start();
+        } catch (ExitUtils.ExitException e) {
+            throw new IOException(
+                    "cannot listen on the Raft port: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardFolder folder = new ShardFolder(settings.directory(), shard);
             ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
