@@ -89,3 +89,8 @@ Each has a test whose name starts with `knownIssue`.
 - An edit that is already on its way can land within 1 s of ledger time, or longer on a second try. It can then undo a confirmation that changed nothing, or a new price, and on a second try any cut.
 - No node can tell that a sender has left if a proxy holds the request back and keeps the connection open. For the same reason a cut that lay in a frozen node is made: refusing it would fail a sender who waits, and making it spends nothing.
 - A raise that races with a cut takes a second commit. The log can't ask whether its sender still waits, so it must come back to the node that can.
+
+## The simulator lacked the rule
+
+Fresh seed 149010226578426 reported a bid 5 s after a confirmed pause. An earlier edit had sat in the model's planning queue through a freeze of 20 s, and was then sent and acknowledged.
+The product refuses it (`StalledNodeTest`), but the simulator stands in for the admin API, and did not. It now does, for an edit that cuts nothing. No check changed.

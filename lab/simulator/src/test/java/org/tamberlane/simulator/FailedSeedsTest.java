@@ -33,7 +33,8 @@ class FailedSeedsTest {
         "830170292371, a price overtook its zero past the horizon",
         "830170331864, short claims named no bids",
         "830170890207, short claims kept money under every lease",
-        "940170460501, short claims kept too much"
+        "940170460501, short claims kept too much",
+        "149010226578426, the model made an edit that had been queued in a frozen node"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())

@@ -14,6 +14,9 @@ final class EditCall {
     private static final long POLL_MILLIS = 10;
     private static final long LONGEST_QUEUE_MILLIS = 2_500;
 
+    /** The admin API refuses an edit that cuts nothing if its node has stood still for this long. */
+    private static final long STALL_MILLIS = 1_000;
+
     private final Replica replica;
     private final LedgerNode node;
     private final Command command;
@@ -44,9 +47,13 @@ final class EditCall {
     }
 
     void poll() {
+        if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && !mayCut()) {
+            answer(false);
+            return;
+        }
         if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
-            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()), node.clockNanos());
+            edit.allowLateHold(!mayCut(), node.clockNanos());
             edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {
@@ -62,6 +69,10 @@ final class EditCall {
         if (!answered) {
             node.runAfter(POLL_MILLIS, this::poll);
         }
+    }
+
+    private boolean mayCut() {
+        return HoldPlan.mayCut(command, replica.log.books().state());
     }
 
     /** Without a leader in reach, it tries the other replicas in turn. */
