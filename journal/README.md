@@ -255,22 +255,28 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-backup-lock-of-root](bug-backup-lock-of-root.md) | One backup as root made the owner's later backups fail |
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
 | [bug-balancer-fixes-side-effects](bug-balancer-fixes-side-effects.md) | Five bugs that the fixes of 28 and 42 caused |
+| [bug-balancer-reloads-and-stops](bug-balancer-reloads-and-stops.md) | Wins that the balancers lost in reloads, stops and a bidder's death |
+| [bug-console-keeps-lost-edits](bug-console-keeps-lost-edits.md) | An open console went on showing edits that a restore had lost |
 | [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
 | [bug-credit-is-text-in-csv](bug-credit-is-text-in-csv.md) | A credit was text in the spend report's CSV |
 | [bug-cut-sender-waits-at-closed-window](bug-cut-sender-waits-at-closed-window.md) | A client that was cut while its window was closed waited two minutes |
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
+| [bug-drain-in-outage-strands-money](bug-drain-in-outage-strands-money.md) | A bidder that drained during an outage stranded its money |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
 | [bug-failed-command-stops-fleet](bug-failed-command-stops-fleet.md) | A failed command stopped every shard |
+| [bug-failed-start-exits-zero](bug-failed-start-exits-zero.md) | A ledger node that could not listen on its Raft port exited 0 |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
 | [bug-first-snapshot-race](bug-first-snapshot-race.md) | A look for snapshots failed beside the first one |
 | [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
 | [bug-funnel-after-restore](bug-funnel-after-restore.md) | After a restore, the funnel blamed pacing |
 | [bug-given-up-cut-restores-price](bug-given-up-cut-restores-price.md) | A given-up budget cut undid a confirmed price cut |
+| [bug-haproxy-drops-closed-first-request](bug-haproxy-drops-closed-first-request.md) | HAProxy dropped a first request whose sender had already closed |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-long-catch-up](bug-long-catch-up.md) | A replica that caught up slowly restarted its snapshot, and deposed its leader |
+| [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
 | [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |

@@ -14,3 +14,5 @@ A campaign that blocks nothing still bids. An unreadable city or operating syste
 **Test.** `MisshapenValuesTest`, in which 44 of 52 cases failed first, with those of bugs 46 and 48. Each also shows that a campaign with no block still bids.
 
 **Cost.** On 40 sample requests and five kinds of block, 88 of 200 got a bid before, and the same 88 do now.
+
+**The samples.** An independent tester, a model, sent 40 sample requests of real exchanges to b6e10370 and to `d20ee634`, with four broad campaigns in turn. Both builds made the same 78 bids, and gave the same reason for each no-bid.

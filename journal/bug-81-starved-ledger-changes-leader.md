@@ -28,3 +28,12 @@ Of `STARVED` seeds 0 to 59, none loses a permit, but eight commit only 83 to 90%
 After the later changes to claims and pacing it was five, one of them at 69%. We then tried a faster release from shares under 5%. At 1 a second in the logarithm, in place of 0.3, two failed, and at 3 only one.
 But in `OverloadTest`'s lasting overload the lowest share then rose from 1% to 2.4%, which is the way back to bug 36's growing spools. Releasing fast only at a bidder with nothing pending avoids that, and six seeds failed.
 A bounded spool matters more than the last tenth of a starved ledger, so the throttle is unchanged.
+
+## The throttle was the wrong suspect
+
+We then printed, for each simulated second, what the log and the leader's link were busy with. The share was at its lowest while the log was full of retried wins, so it cost nothing then. Two other things did.
+
+- **Claims** took 10 to 17% of the log. With their cost set to nothing, all 60 seeds pass, and the mean rises from 95.8 to 97.5%. Since [bug 39](bug-39-timely-wins-written-off.md) a claim counts every waiting win.
+- **Repeats in the spools** fill the model's slow link once the retries end, and the log idles. With links ten times as fast, one seed fails in place of five, at 87%.
+
+Repeating claims less often while the link is slow failed seven or eight seeds, and a quarter as many items in their groups changed little. Fewer claims would risk timely wins, which matter more.
