@@ -19,6 +19,7 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.quorum.EditScope;
+import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 
 class LeasingTest {
@@ -351,6 +352,33 @@ class LeasingTest {
         rig.run(10_000);
         assertThat(Terms.brokerLease(rig.wallet.permit().lease())).isEqualTo(home);
         assertThat(rig.usedNanoUsd()).isEqualTo(BID);
+    }
+
+    @Test
+    void aBidderKeepsItsMoneyWhileAnElectionHoldsUpItsMoveBack() {
+        rig.lost = hop -> hop.broker().equals("a") && !hop.withLedger();
+        rig.run(3_000);
+        rig.listStanding(1, 16);
+        rig.run(12_000);
+        long away = rig.wallet.permit().lease();
+        rig.lost = hop -> false;
+        while (!rig.wallet.broker().equals("a")) {
+            rig.run(10);
+        }
+        rig.lost = hop -> hop.withLedger() && hop.message() instanceof Message.Renewal;
+        for (int millis = 0; millis < 8_000; millis += 10) {
+            if (millis == 3_800) {
+                rig.term++;
+                rig.lost = hop -> false;
+            }
+            rig.run(10);
+            assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
+            assertThat(rig.wallet.permit().fundingState(1))
+                    .as("after %d ms", millis)
+                    .isEqualTo(FundingState.FUNDED);
+        }
+        assertThat(rig.wallet.broker()).isEqualTo("a");
+        assertThat(rig.wallet.permit().lease()).isNotEqualTo(away);
     }
 
     @Test
