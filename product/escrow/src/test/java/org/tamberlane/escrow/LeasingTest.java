@@ -381,6 +381,45 @@ class LeasingTest {
         assertThat(rig.wallet.permit().lease()).isNotEqualTo(away);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {400, 900, 2_000, 5_000})
+    void aBidderDoesNotBlameItsBrokerForItsOwnStalls(int stallMillis) {
+        long opened = rig.brokers.get("b").openedLeases();
+        long lease = rig.wallet.permit().lease();
+        for (int awakeMillis = 100; awakeMillis < 200; awakeMillis += 10) {
+            rig.stallWallet(stallMillis);
+            rig.run(awakeMillis);
+        }
+        assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened);
+        assertThat(rig.wallet.permit().lease()).isEqualTo(lease);
+        assertThat(rig.bid()).isTrue();
+    }
+
+    @Test
+    void aBidderKeepsANewLeaseThatTookItLongToOpen() {
+        long opened = rig.brokers.get("b").openedLeases();
+        rig.lost = hop -> hop.broker().equals("a");
+        while (!rig.wallet.broker().equals("b")) {
+            rig.run(10);
+        }
+        rig.stallWallet(1_200);
+        rig.run(100);
+        assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened + 1);
+        assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBidderThatKeepsStallingStillLeavesABrokerInTrouble(boolean cutFromLedger) {
+        rig.lost = hop -> hop.broker().equals("a") && hop.withLedger() == cutFromLedger;
+        for (int stalls = 0; stalls < 8; stalls++) {
+            rig.stallWallet(300);
+            rig.run(10);
+        }
+        assertThat(rig.wallet.broker()).isEqualTo("b");
+        assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
+    }
+
     @Test
     void whatASilentBidderHeldIsReportedAsUsedAsSoonAsItsLeaseExpires() {
         rig.lost = hop -> !hop.withLedger();

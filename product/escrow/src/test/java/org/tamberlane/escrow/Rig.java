@@ -52,6 +52,8 @@ final class Rig implements Wallet.Listener {
     private Feed<Listing> listings = new Feed<>();
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<Runnable> unread = new ArrayDeque<>();
+    private boolean walletStalled;
     private long ledgerMillis;
 
     /** What the next listing says. */
@@ -115,8 +117,7 @@ final class Rig implements Wallet.Listener {
                             () -> List.of("ledger"),
                             (ledger, message) ->
                                     carry(new Hop(name, true, message), () -> replica.receive(name, message, nowNanos)),
-                            (bidder, message) ->
-                                    carry(new Hop(name, false, message), () -> wallet.receive(name, message, nowNanos)),
+                            (bidder, message) -> carry(new Hop(name, false, message), () -> toWallet(name, message)),
                             random,
                             nowNanos));
         }
@@ -150,10 +151,22 @@ final class Rig implements Wallet.Listener {
                 inFlight.remove().run();
             }
             brokers.values().forEach(broker -> broker.tick(nowNanos));
-            wallet.tick(nowNanos);
+            if (!walletStalled) {
+                wallet.tick(nowNanos);
+                while (!unread.isEmpty()) {
+                    unread.remove().run();
+                }
+            }
             replica.tick(nowNanos);
             leases.values().forEach(lease -> lease.expireIfOverdue(ledgerMillis));
         }
+    }
+
+    /** Runs all but the wallet, whose next tick comes before it reads what has arrived meanwhile. */
+    void stallWallet(long millis) {
+        walletStalled = true;
+        run(millis);
+        walletStalled = false;
     }
 
     boolean bid() {
@@ -234,6 +247,14 @@ final class Rig implements Wallet.Listener {
                                             more,
                                             new LedgerTerms(Format.RECORDS, 0, 0, 0, epoch, 0, 0, List.of()))
                                     .inFleetOf(fleetBidders));
+        }
+    }
+
+    private void toWallet(String broker, Message message) {
+        if (walletStalled) {
+            unread.add(() -> wallet.receive(broker, message, nowNanos));
+        } else {
+            wallet.receive(broker, message, nowNanos);
         }
     }
 
