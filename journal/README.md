@@ -248,6 +248,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
 | [bug-83-young-fleet-misses-pages](bug-83-young-fleet-misses-pages.md) | A young fleet kept one bid ready |
 | [bug-84-gap-after-a-broker-restarts](bug-84-gap-after-a-broker-restarts.md) | A region passed over a funded campaign after a broker restarted |
+| [bug-84-starved-bidders-keep-moving](bug-84-starved-bidders-keep-moving.md) | Starved bidders kept changing brokers, and one moved to a lease without money |
 | [bug-85-overload-collapse](bug-85-overload-collapse.md) | Past its limit, a bidder answered everything late |
 | [bug-86-many-shards-drain](bug-86-many-shards-drain.md) | A ledger node with many shards overran its drain |
 | [bug-87-steps-that-fail](bug-87-steps-that-fail.md) | `config check` passed hosts that could not run, a broker with too many shards never stopped, and a change of authority hung |

@@ -28,4 +28,4 @@ The pacer still changes no listing before it has heard every broker.
 
 **Afterwards.** The run that had failed showed no gap at all, nor did four runs of `MixedFaultsTest` on three seeds, nor seed 19357 with the 300 s window.
 
-**Not traced.** Bug 84's other parts: the cut of 2.3 s and the gaps after a region was lost at full load, and the permits that 75 bidders lack when their broker dies. None was tried on one machine.
+Bug 84's other parts are in [bug-84-starved-bidders-keep-moving](bug-84-starved-bidders-keep-moving.md).
