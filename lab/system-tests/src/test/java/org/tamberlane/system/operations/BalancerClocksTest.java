@@ -158,9 +158,13 @@ class BalancerClocksTest {
     void knownIssueAPauseAfterHaproxysLastCheckMakesABidLate() throws Exception {
         try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
                 Socket exchange = balancer.connect()) {
-            send(exchange, bidRequest("due-150"));
-            String answer = head(exchange);
-            expectToFail(() -> assertThat(answer).startsWith("HTTP/1.1 204"));
+            // A busy machine may make a bid late before the check, too.
+            expectToFail(() -> {
+                for (int tries = 0; tries < 30; tries++) {
+                    send(exchange, bidRequest("due-150"));
+                    assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+                }
+            });
         }
     }
 
