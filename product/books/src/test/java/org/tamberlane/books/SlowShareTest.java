@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.Campaign;
@@ -48,7 +49,30 @@ class SlowShareTest {
             }
         }
 
-        long now = story.books.state().timeline().ledgerMillis();
-        assertThat(story.book().winTimes().slowShare(now, 600_000)).isCloseTo(1.0 / bidsPerWin, within(0.1));
+        assertThat(story.book().winTimes().slow().share(story.books.state().timeline()))
+                .isCloseTo(1.0 / bidsPerWin, within(0.1));
+    }
+
+    @Test
+    void twoSlowWinsAmongPromptOnesAreSoonTakenForStrays() {
+        var story = new Story(10_000);
+        Story.Holder holder = story.holder().want(10_000);
+        List<Bid> strays = List.of(holder.bid(), holder.bid());
+        for (int second = 0; second < 90; second++) {
+            for (int lost = 0; lost < 9; lost++) {
+                holder.bid();
+            }
+            Bid bid = holder.bid();
+            holder.renew();
+            story.pass(1_000, holder);
+            if (second == 20) {
+                strays.forEach(stray -> story.win(stray, 1));
+            } else if (second > 20) {
+                story.win(bid, 1);
+            }
+        }
+
+        assertThat(story.book().winTimes().slow().share(story.books.state().timeline()))
+                .isBetween(0.001, 0.05);
     }
 }

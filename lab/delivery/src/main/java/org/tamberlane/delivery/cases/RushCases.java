@@ -5,6 +5,8 @@ import static org.tamberlane.delivery.cases.PlanCases.winner;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
@@ -13,6 +15,19 @@ import org.tamberlane.delivery.market.Market;
 final class RushCases {
     private static final long MIDNIGHT = Instant.parse("2027-03-02T00:00:00Z").toEpochMilli();
     private static final double RUSH_MATCHES_PER_SECOND = 3_000;
+
+    private record Delays(String name, ToLongFunction<SplittableRandom> millis) {}
+
+    private static final Delays WIDE = between(20, 180);
+
+    private static final List<Delays> DELAYS = List.of(
+            between(100, 100),
+            between(114, 126),
+            between(30, 90),
+            WIDE,
+            between(0, 280),
+            new Delays(
+                    "a long tail", random -> Math.min(280_000, 15_000 + (long) (40_000 * random.nextExponential()))));
 
     private RushCases() {}
 
@@ -91,6 +106,61 @@ final class RushCases {
         }
         play(market, lines, size, figures, market::changeLeader);
         lines.forEach(line -> DayCases.putDelivery(line, figures));
+    }
+
+    /** Plans of an hour, whose notices don't all take equally long. Some are prompt until half time. */
+    static void spreadDelays(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = spreadLines(100, 2_000);
+        List<Line> turning = new ArrayList<>();
+        for (int percent : new int[] {100, 20}) {
+            turning.add(spreadLine("prompt at first", 100, 2_000, percent, _ -> 0));
+            turning.add(spreadLine("after 20 s at first", 100, 2_000, percent, _ -> 20_000));
+        }
+        lines.addAll(turning);
+        lines.forEach(line -> line.end = Instant.ofEpochMilli(market.world.wallMillis() + 3_600_000));
+        play(market, lines, size, figures, () -> turning.forEach(line -> line.spreadMillis = WIDE.millis));
+    }
+
+    /** Flights whose notices don't all take equally long. */
+    static void spreadFlights(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = spreadLines(10, 250);
+        lines.forEach(line -> line.end = Instant.ofEpochMilli(market.world.wallMillis() + 1_000L * size.seconds()));
+        play(market, lines, size, figures, market::changeLeader);
+        lines.forEach(line -> DayCases.putDelivery(line, figures));
+    }
+
+    private static List<Line> spreadLines(long dollars, long cpmCents) {
+        List<Line> lines = new ArrayList<>();
+        for (Delays delays : DELAYS) {
+            for (int percent : new int[] {100, 20}) {
+                lines.add(spreadLine(delays.name, dollars, cpmCents, percent, delays.millis));
+            }
+        }
+        Line slowLosses = spreadLine("losses as slow", dollars, cpmCents, 20, WIDE.millis);
+        Line lossesFirst = spreadLine("losses first", dollars, cpmCents, 20, _ -> 0);
+        lossesFirst.slowShare = 1;
+        lossesFirst.slowMillis = 60_000;
+        slowLosses.finalLosses = true;
+        lossesFirst.finalLosses = true;
+        lines.addAll(List.of(slowLosses, lossesFirst));
+        return lines;
+    }
+
+    private static Line spreadLine(
+            String name, long dollars, long cpmCents, int percent, ToLongFunction<SplittableRandom> millis) {
+        Line line = winner("%d%% won, %s".formatted(percent, name), dollars, cpmCents, 100);
+        line.winShare = percent / 100.0;
+        line.meanNoticeMillis = 100;
+        line.spreadMillis = millis;
+        return line;
+    }
+
+    private static Delays between(int leastSeconds, int mostSeconds) {
+        return new Delays(
+                "after %d to %d s".formatted(leastSeconds, mostSeconds),
+                random -> random.nextLong(1_000L * leastSeconds, 1_000L * mostSeconds + 1));
     }
 
     private static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {

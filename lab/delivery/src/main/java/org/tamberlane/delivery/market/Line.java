@@ -2,6 +2,8 @@ package org.tamberlane.delivery.market;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
@@ -32,6 +34,9 @@ public final class Line {
     public double slowShare;
 
     public long slowMillis;
+
+    /** Draws a further delay for each win's price and each final loss. */
+    public ToLongFunction<SplittableRandom> spreadMillis = _ -> 0;
 
     /** A slow price comes after a notice of zero, which is not slow. */
     public boolean zeroFirst;

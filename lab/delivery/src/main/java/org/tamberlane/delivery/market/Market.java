@@ -181,12 +181,14 @@ public final class Market {
         boolean wins = random.nextDouble() < line.winShare;
         long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * line.meanNoticeMillis)) : 0;
         long slowMillis = wins && line.slowShare > 0 && random.nextDouble() < line.slowShare ? line.slowMillis : 0;
+        long spreadMillis = line.spreadMillis.applyAsLong(random);
+        long winMillis = noticeMillis + slowMillis + spreadMillis;
+        long lossMillis = line.lossMillis + spreadMillis;
         long cost = wins ? Math.round((double) line.priceNanoUsd * line.priceShare) : 0;
         line.matches++;
         line.matchesByRegion[bidder.region()]++;
         if (reference.covers(line.number, line.priceNanoUsd) && isOnPlan(line)) {
-            long holdMillis =
-                    wins ? noticeMillis + slowMillis : line.finalLosses ? line.lossMillis : Fleet.WIN_WINDOW_MILLIS;
+            long holdMillis = wins ? winMillis : line.finalLosses ? lossMillis : Fleet.WIN_WINDOW_MILLIS;
             reference.bid(line.number, line.priceNanoUsd, millis() + holdMillis, cost);
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
@@ -203,9 +205,9 @@ public final class Market {
                 notifyAfter(noticeMillis, bidder, new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0, 0));
             }
             if (wins) {
-                notifyAfter(noticeMillis + slowMillis, bidder, new Notice(Notice.Kind.WIN, bid, paid, 0));
+                notifyAfter(winMillis, bidder, new Notice(Notice.Kind.WIN, bid, paid, 0));
             } else if (line.finalLosses) {
-                notifyAfter(line.lossMillis, bidder, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
+                notifyAfter(lossMillis, bidder, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0));
             }
         }
     }

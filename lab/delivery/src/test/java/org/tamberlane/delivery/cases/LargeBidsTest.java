@@ -1,6 +1,7 @@
 package org.tamberlane.delivery.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.delivery.market.Line.DOLLAR;
 
 import java.time.Instant;
@@ -144,6 +145,25 @@ class LargeBidsTest {
         line.matchesPerSecond = 3_000;
         offer(line, 20_000, 1, 10);
         assertThat(line.spendNanoUsd).isBetween(DOLLAR / 4, 3 * DOLLAR / 2);
+    }
+
+    /** Its plan has $2 for those 10 s, and its lead and a rush may add $4. */
+    @Test
+    void savingsThatHaveReachedABidderStillPayForARush() {
+        var line = new Line("", 100, 5_000, 0);
+        line.pacing = Campaign.Pacing.EVEN;
+        line.end = Instant.ofEpochMilli(market.world.wallMillis()).plusSeconds(600);
+        start(line);
+        BidderNode bidder = market.world.bidders().getFirst();
+        market.offer(line, bidder, 300);
+        market.run(110_000);
+        for (int step = 0; step < 1_000; step++) {
+            market.offer(line, bidder, 1);
+            market.run(Market.STEP_MILLIS);
+        }
+        assertThat(line.spendNanoUsd).isLessThan((6 + 15) * DOLLAR);
+        assertThatThrownBy(() -> assertThat(line.spendNanoUsd).isLessThan(6 * DOLLAR), "expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     private Line start(Line line) {

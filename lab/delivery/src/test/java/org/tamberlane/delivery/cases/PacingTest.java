@@ -18,6 +18,10 @@ class PacingTest {
     private static final Case.Size SIZE = new Case.Size(12, 20, 600, 7);
     private static final Case.Size SHORT = new Case.Size(12, 20, 180, 7);
 
+    /** Those of the spread cases under which no win is prompt. */
+    private static final List<String> SLOW_DELAYS =
+            List.of("after 100 to 100 s", "after 114 to 126 s", "after 30 to 90 s", "after 20 to 180 s", "a long tail");
+
     @Test
     void aShortFlightKeepsToItsPlanFromAColdStartAndUnderANewLeader() {
         var figures = new Figures();
@@ -98,6 +102,42 @@ class PacingTest {
         assertThat(delivered).hasSize(6);
         for (int i = 0; i < delivered.size(); i++) {
             assertThat(delivered.get(i)).isGreaterThan(0.95 * reference.get(i));
+        }
+    }
+
+    @Test
+    void delaysThatVaryStartNoRush() {
+        Figures figures = Case.SPREAD_DELAYS.run(new Case.Size(12, 20, 900, 7));
+        for (String delays : SLOW_DELAYS) {
+            assertThat(named(figures, "furthest ahead, 100% won, " + delays))
+                    .as(delays)
+                    .singleElement()
+                    .matches(percent -> percent <= 3);
+        }
+        for (String habit :
+                List.of("100% won, prompt at first", "100% won, after 20 s at first", "20% won, losses first")) {
+            assertThat(named(figures, "furthest ahead, " + habit))
+                    .as(habit)
+                    .singleElement()
+                    .matches(percent -> percent <= 5);
+        }
+    }
+
+    @Test
+    void aShortFlightWhoseDelaysVaryIsSpreadAndDelivered() {
+        Figures figures = Case.SPREAD_FLIGHTS.run(SIZE);
+        assertThat(named(figures, "budget delivered, 100% won")).hasSize(6).allMatch(percent -> percent >= 98);
+        for (String delays : SLOW_DELAYS) {
+            assertThat(named(figures, "furthest ahead, 100% won, " + delays))
+                    .as(delays)
+                    .singleElement()
+                    .matches(percent -> percent <= 15);
+            double reference = named(figures, "budget delivered by the reference, 20% won, " + delays)
+                    .getFirst();
+            assertThat(named(figures, "budget delivered, 20% won, " + delays))
+                    .as(delays)
+                    .singleElement()
+                    .matches(percent -> percent >= 0.85 * reference);
         }
     }
 

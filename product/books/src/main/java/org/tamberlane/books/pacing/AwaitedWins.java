@@ -2,6 +2,7 @@ package org.tamberlane.books.pacing;
 
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.SlowWins;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.books.state.WinTimes;
 
@@ -11,10 +12,10 @@ import org.tamberlane.books.state.WinTimes;
  *
  * @param slowWins of this day and earlier ones
  * @param slowShare the share of its bids that should get a slow win
- * @param unheardNanoUsd the open bids that are too recent for that
+ * @param slowNanoUsd the open bids' money that should still get one
  * @param silentNanoUsd the open bids since its wins stopped, or zero if chance could explain them
  */
-public record AwaitedWins(long slowWins, double slowShare, long unheardNanoUsd, long silentNanoUsd) {
+public record AwaitedWins(long slowWins, double slowShare, double slowNanoUsd, long silentNanoUsd) {
     /** By chance, so many wins in a row are missing once in 20,000 times. */
     private static final double MISSING_WINS = 10;
 
@@ -22,14 +23,14 @@ public record AwaitedWins(long slowWins, double slowShare, long unheardNanoUsd, 
         WinTimes times = book.winTimes();
         long now = timeline.ledgerMillis();
         long silent = awaitingNanoUsd == 0 ? 0 : Math.min(awaitingNanoUsd, silentNanoUsd(book, now));
-        if (times.heardMillis() == 0) {
-            // A replica that has just read a snapshot knows nothing of the day's wins.
-            boolean mayAllWin = silent > 0 && book.today().wins() <= times.slowWins();
-            return new AwaitedWins(times.slowWins(), mayAllWin ? 1 : 0, awaitingNanoUsd, 0);
+        SlowWins slow = times.slow();
+        boolean hasHeard = times.heardMillis() != 0;
+        // A replica that has just read a snapshot knows nothing of the day's wins.
+        if (!hasHeard && silent > 0 && book.today().wins() <= slow.count()) {
+            return new AwaitedWins(slow.count(), 1, (double) awaitingNanoUsd, 0);
         }
-        double slowShare = times.slowShare(now, 2 * timeline.settings().winWindowMillis());
-        long unheard = slowShare == 0 ? 0 : book.unresolvedSinceNanoUsd(times.frontMillis());
-        return new AwaitedWins(times.slowWins(), slowShare, Math.clamp(unheard, 0, awaitingNanoUsd), silent);
+        double awaited = Math.min(slow.awaitedNanoUsd(book, timeline), (double) awaitingNanoUsd);
+        return new AwaitedWins(slow.count(), slow.share(timeline), awaited, hasHeard ? silent : 0);
     }
 
     private static long silentNanoUsd(CampaignBook book, long nowMillis) {
@@ -45,13 +46,9 @@ public record AwaitedWins(long slowWins, double slowShare, long unheardNanoUsd, 
                 since - book.unresolvedSinceNanoUsd(nowMillis - Math.max(Timeline.PERIOD_MILLIS, 2 * delayMillis));
         Day day = book.today();
         double bid = (double) Math.max(1, book.terms().bidNanoUsd());
-        double before = Math.max(0, (double) day.usedNanoUsd() - (double) since);
+        // Before any win, final losses say nothing of the bids that are still open.
+        double before = times.heardMillis() == 0 ? 0 : Math.max(0, (double) day.usedNanoUsd() - (double) since);
         double nanoUsdPerWin = Math.max(bid, (before + bid) / (double) (day.wins() + 1));
         return (double) silent > MISSING_WINS * nanoUsdPerWin ? silent : 0;
-    }
-
-    /** The open bids' money that should get a slow win. */
-    double slowNanoUsd() {
-        return slowShare * (double) unheardNanoUsd;
     }
 }

@@ -138,8 +138,8 @@ final class Throttle {
                 (behind + mostAhead) / slow.chargedShare() - slow.openNanoUsd());
         double slowShare = money.awaited().slowShare() * money.paidShare();
         if (slowShare > 0) {
-            double unheard = (double) money.awaited().unheardNanoUsd();
-            byPlan = Math.min(byPlan, (behind + permittedLead(now)) / slowShare - unheard);
+            double unheard = money.paidShare() * money.awaited().slowNanoUsd();
+            byPlan = Math.min(byPlan, (behind + permittedLead(now) - unheard) / slowShare);
         }
         boolean isSilent = (double) money.awaited().silentNanoUsd() > lead;
         double weight = isSilent ? 1 : weight(share);

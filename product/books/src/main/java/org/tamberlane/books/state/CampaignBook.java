@@ -190,7 +190,7 @@ public final class CampaignBook extends Page {
     }
 
     void noteWin(long stampMillis, long reservedNanoUsd) {
-        winTimes.note(this, stampMillis, reservedNanoUsd, timeline.ledgerMillis());
+        winTimes.noteWin(this, stampMillis, reservedNanoUsd, timeline);
     }
 
     /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */

@@ -41,7 +41,12 @@ final class Charges {
                 : Arena.NONE;
     }
 
-    void resolve(int account, NoticeFields notice, long chargedNanoUsd) {
+    void resolveLoss(int account, NoticeFields notice) {
+        accounts.book(account).winTimes().noteLoss(notice.stampMillis(), notice.reservedNanoUsd(), timeline);
+        resolve(account, notice, 0);
+    }
+
+    private void resolve(int account, NoticeFields notice, long chargedNanoUsd) {
         periods.resolve(account, notice.stampMillis(), notice.reservedNanoUsd());
         accounts.resolve(account, notice.day(), notice.reservedNanoUsd(), chargedNanoUsd);
     }

@@ -281,7 +281,7 @@ final class Outcomes {
     private void recordLoss(NoticeFields notice) {
         int account = charges.accountHolding(notice);
         if (account != Arena.NONE && !won.contains(notice) && lost.add(notice)) {
-            charges.resolve(account, notice, 0);
+            charges.resolveLoss(account, notice);
             timeline.sources.lost(notice.source(), notice.stampMillis());
         } else if (timeline.restoreWait.awaits(notice) && !won.contains(notice)) {
             lost.add(notice);

@@ -8,41 +8,20 @@ public final class WinTimes {
     /** Five times as long as a typical notice takes. */
     private static final long SLOW_MILLIS = 12_500;
 
-    /** The averages are of about so many wins, and the slow share is also of so many steps of the front. */
+    /** The delay is an average of about so many wins. */
     private static final double WINS_REMEMBERED = 64;
 
-    private static final double STEPS_REMEMBERED = 12;
+    private final SlowWins slow = new SlowWins();
 
-    /** So many slow wins may be chance. */
-    private static final double STRAY_WINS = 3;
-
-    /** The bids in a longer gap between slow wins were made in other times. */
-    private static final long LONGEST_STEP_MILLIS = 120_000;
-
-    private long slowWins;
     private long heardMillis;
     private double delayMillis;
+    private long slowWinsHeard;
 
-    /** The start of the newest period that has had a slow win. */
-    private long frontMillis;
-
-    private long frontMovedMillis;
-    private long judgedUntilMillis;
-    private long slowWinsAtFront;
-    private long resolvedAtFront;
-
-    /** What the bids of the slow wins since then had reserved. An impression may count as many. */
-    private double wonSinceFrontNanoUsd;
-
-    // Fading counts of the bids before the front.
-    private double slowlyWon;
-    private double judged;
-
-    public long slowWins() {
-        return slowWins;
+    public SlowWins slow() {
+        return slow;
     }
 
-    /** When wins last told how many bids win, or zero. A slow one does that only when it moves the front. */
+    /** When wins last told how many bids win, or zero. A slow one does that only when a period is judged. */
     public long heardMillis() {
         return heardMillis;
     }
@@ -52,47 +31,26 @@ public final class WinTimes {
         return delayMillis;
     }
 
-    /** Slow wins have come for the bids before this time, and have yet to for the later ones. */
-    public long frontMillis() {
-        return frontMillis;
-    }
-
-    /** The share of the bids just before the front that had a slow win, or zero if the front has stood for so long. */
-    public double slowShare(long nowMillis, long lastingMillis) {
-        boolean isKnown = slowlyWon > STRAY_WINS && nowMillis - frontMovedMillis < lastingMillis;
-        return isKnown ? (slowlyWon - STRAY_WINS) / judged : 0;
-    }
-
     /** Call it before the win resolves its bid. */
-    void note(CampaignBook book, long stampMillis, long reservedNanoUsd, long nowMillis) {
-        long delay = Math.max(0, nowMillis - stampMillis);
+    void noteWin(CampaignBook book, long stampMillis, long reservedNanoUsd, Timeline timeline) {
+        long now = timeline.ledgerMillis();
+        long delay = Math.max(0, now - stampMillis);
+        boolean hasJudged = slow.judge(book, timeline);
+        slow.countWin();
         if (delay <= SLOW_MILLIS) {
-            hear(delay, 1, nowMillis);
+            slow.noteOther(stampMillis, reservedNanoUsd, false, timeline);
+            hear(delay, 1, now);
             return;
         }
-        long periodStart = Timeline.periodOf(stampMillis) * Timeline.PERIOD_MILLIS;
-        if (periodStart > frontMillis) {
-            if (delay > 2 * (frontMovedMillis - frontMillis)) {
-                // Wins this late are news, and what strays said before them is no guide.
-                slowlyWon = 0;
-                judged = 0;
-                judgedUntilMillis = periodStart;
-            } else if (periodStart - frontMillis > LONGEST_STEP_MILLIS) {
-                judgedUntilMillis = periodStart;
-            } else {
-                judge(book);
-                if (slowlyWon > 2 * STRAY_WINS) {
-                    hear(delay, (double) (slowWins - slowWinsAtFront), nowMillis);
-                }
-            }
-            frontMillis = periodStart;
-            frontMovedMillis = nowMillis;
-            slowWinsAtFront = slowWins;
-            wonSinceFrontNanoUsd = 0;
-            resolvedAtFront = book.today().resolvedNanoUsd();
+        if (hasJudged && slow.isKnown()) {
+            hear(slow.meanMillis(), (double) (slow.count() - slowWinsHeard), now);
+            slowWinsHeard = slow.count();
         }
-        slowWins++;
-        wonSinceFrontNanoUsd += (double) reservedNanoUsd;
+        slow.noteWin(stampMillis, reservedNanoUsd, timeline);
+    }
+
+    void noteLoss(long stampMillis, long reservedNanoUsd, Timeline timeline) {
+        slow.noteOther(stampMillis, reservedNanoUsd, timeline.ledgerMillis() - stampMillis > SLOW_MILLIS, timeline);
     }
 
     private void hear(long delay, double wins, long nowMillis) {
@@ -100,19 +58,5 @@ public final class WinTimes {
         delayMillis += weight * ((double) delay - delayMillis);
         // A straggler says nothing of the bids since.
         heardMillis = Math.max(heardMillis, nowMillis - Math.max(0, delay - (long) delayMillis));
-    }
-
-    /** Counts the bids that the front passed when it last moved. Those that are still open are taken as lost. */
-    private void judge(CampaignBook book) {
-        double wins = (double) (slowWins - slowWinsAtFront);
-        double open =
-                (double) (book.unresolvedSinceNanoUsd(judgedUntilMillis) - book.unresolvedSinceNanoUsd(frontMillis));
-        judgedUntilMillis = frontMillis;
-        double resolved = (double) (book.today().resolvedNanoUsd() - resolvedAtFront);
-        double bids =
-                (Math.max(0, open) + Math.max(0, resolved)) / Math.max(1, wonSinceFrontNanoUsd / Math.max(1, wins));
-        double left = Math.max(1 - 1 / STEPS_REMEMBERED, Math.exp(-wins / WINS_REMEMBERED));
-        slowlyWon = left * slowlyWon + wins;
-        judged = left * judged + Math.max(wins, bids);
     }
 }
