@@ -91,3 +91,43 @@ A campaign that wins few bids and is then outbid for a while takes longer to not
 An independent tester, which was a model, showed with `money_multiplier_hides_slow_wins` that an `even` campaign spent $15 to $34 where its plan had $4.17. The share of slow wins counted wins one each, and bids as money over the campaign's price, so it read a tenth where an impression counted as ten.
 Bids are now counted in what the slow wins' own bids reserved. `SlowShareTest` failed first. Nothing changes where every impression counts as one, but just after an edit of the price.
 That did not make the script pass. Its rush came before any win, and its control then failed too, so it has a second cause.
+
+## Delays that vary
+
+An independent tester, which was a model, showed with `money_spread_delays_defeat_pacing` that notices which take 20 to 180 s let 150 s of an hour cost $40, where the plan has $4.17. Every case above had nearly equal delays.
+
+**Causes.**
+
+1. The quickest notices set the front, so bids whose wins were on their way were judged as lost.
+2. Before any win, ten open bids were to make all count as won. But that number was scaled by the money bid *before* them, which took in final losses and all bids of a ledger's first five seconds. This is the likely second cause of the multiplier's script and of the scatter at equal delays: it was traced in `simulate-delivery`, and the script passes now.
+
+**The fix.** `SlowWins` replaces the front. It keeps each period's notices, and judges a period only once it is older than the longest recent delay, with a margin for their spread and for sparse wins (`NoticeDelays`).
+While the oldest bids go on winning, that age grows faster than they do, so nothing is judged and every bid counts as won. The later periods are expected to win the judged share, less what they have won so far. When an eighth of the wins come for periods that were already judged, the measure starts again.
+
+| Furthest ahead, % of the budget; all won, 12 bidders, worst of seeds 7 to 9 | An hour, before | After | Ten minutes, before | After |
+|---|---|---|---|---|
+| After 100 s | 4.0 | 0.6 | 6.5 | 1.1 |
+| After 114 to 126 s | 4.9 | 0.6 | 32.8 | 1.2 |
+| After 30 to 90 s | 12.3 | 0.6 | 35.0 | 1.2 |
+| After 20 to 180 s | 37.0 | 0.6 | 51.4 | 5.8 |
+| After 15 s and an exponential 40 s | 10.1 | 1.6 | 35.0 | 10.3 |
+| Prompt, and then after 20 to 180 s | 6.3 | 1.4 | | |
+| After 0 to 280 s | 34.6 | 27.2 | 26.0 | 35.4 |
+
+These are the cases `SPREAD_DELAYS` and `SPREAD_FLIGHTS`.
+
+**What we got wrong.**
+
+- The mean and 2.5 standard deviations judged too soon while the bidding sped up, since the quick wins of the new bids then outnumber the slow wins of the old.
+- Leaving out prompt losses made every new bid count as won, and a flight whose losses come first delivered 91%.
+- Waiting for four more wins made a short flight that wins a tenth miss its delivery test. It is two, which costs nothing on average over nine seeds.
+- Judging nothing before the fourth slow win would have let two strays hold a campaign back for two windows. A few delays now only double the wait.
+
+**Not solved.** Delays that start at zero give a new campaign a few prompt wins among slow ones, which is the open case above. With 0 to 280 s it bids most of its overshoot in its first 35 s, before a second slow win has come.
+Two groups of delays with a long gap between them look like the first group alone until the second comes.
+
+**Tests.** `PacingTest.delaysThatVaryStartNoRush`, `aShortFlightWhoseDelaysVaryIsSpreadAndDelivered` and `SlowShareTest`. The two scripts cost $4.76 and $4.78.
+
+**Cost.** No format. Over the three seeds, flights with slow wins deliver within 1.2% of their budgets of what they did. One that wins a fifth, and hears of wins and final losses after 20 to 180 s, delivers 51% where it delivered 58%.
+An hour's plan that wins a fifth and then meets such delays falls 6% behind for a while, where it fell 1%. A 400 s flight that wins half and hears after three minutes runs up to 12% ahead, where it ran 3%.
+The tester saw a 400 s flight that wins a tenth, and hears after 20 s, deliver 13% less than the release in one run. That remains: until its first wins it can't be told from one that wins every bid, and only what it bids in its first 80 s can be bid again.

@@ -56,3 +56,8 @@ The tester left two leads unconfirmed. Multipliers may make the share of slow wi
 
 Another tester, also a model, showed with `money_kept_price_strands_budget` that $30 of a $50 budget waited at one bidder for a size that had come once, for as long as $60 requests went on. One timer served both prices, and each miss of the larger renewed it.
 A price below the largest now goes by the time since the slice covered it. `LargeBidsTest.soItDoesThoughRequestsThatItCannotAffordGoOn` failed first. A demand row grows by 8 bytes, and a smaller size that is dropped in this way misses one request before it is funded again.
+
+## Still open: a rush takes savings that have reached a bidder
+
+The same tester confirmed the other lead with `money_rush_takes_savings`. After one missed $15 request and 110 s of quiet, 10 s of ordinary requests cost $17 of $100, where the plan has $2. The savings are apart only at the ledger, and once granted they are in the slice's one column of money.
+The campaign stays behind the straight line from its start. To keep ordinary bids off that money, a slice must know that its campaign is paced, since for any other they come first. That was not tried. `LargeBidsTest.savingsThatHaveReachedABidderStillPayForARush` is expected to fail.
