@@ -159,12 +159,13 @@ class BalancerClocksTest {
         try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
                 Socket exchange = balancer.connect()) {
             // A busy machine may make a bid late before the check, too.
-            expectToFail(() -> {
-                for (int tries = 0; tries < 30; tries++) {
-                    send(exchange, bidRequest("due-150"));
-                    assertThat(head(exchange)).startsWith("HTTP/1.1 204");
-                }
-            });
+            boolean passed = false;
+            for (int tries = 0; tries < 30 && !passed; tries++) {
+                send(exchange, bidRequest("due-150"));
+                passed = head(exchange).startsWith("HTTP/1.1 200");
+            }
+            boolean wasLate = passed;
+            expectToFail(() -> assertThat(wasLate).isFalse());
         }
     }
 
