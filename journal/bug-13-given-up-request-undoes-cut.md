@@ -62,7 +62,7 @@ A later request on a connection that was kept alive is still dated from when it 
 ## A creation that was held back
 
 A creation marked no part, so that a client which half-closes could edit its new campaign. But a first try at creating it, held back by the network, then replaced what a second try had created.
-Now a write from a closed connection that names the advertiser, as every creation must, is refused for 2 minutes after the creation. Patches that don't are made as before.
+Now a write from a closed connection that names the advertiser, as every creation must, is refused for 2 minutes after the creation. Patches that don't are made as before. So is one with `If-Match`, which can create nothing: a tester found that refused at first (`edits_half_closed_after_creation`).
 `GivenUpEditsTest.aCreationThatIsReadOnlyAfterItsSenderLeftUndoesNoLaterOne` has it. Two cases of an older test expected such a write to be made, and now wait out the 2 minutes. It costs 8 bytes a campaign.
 
 Marks for an import's unchanged rows were weighed again, and not built. Only the log reaches every replica, so an import of 40,000 rows that changes ten would take 41 commits and their holds, in place of one.

@@ -204,6 +204,15 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
+    void aWholeCampaignThatRequiresAVersionIsNoCreation() throws IOException {
+        String body = campaign("a").put("daily_budget", 900).toString();
+
+        assertThat(sendHalfClosed(new Request("PUT /v1/campaigns/a", "application/json\r\nIf-Match: \"1\"", body)))
+                .isEqualTo(200);
+        assertThat(stored()).isEqualTo("900.00 active");
+    }
+
+    @Test
     void soIsOneOfAnotherSettingOrOfOneThatWasSetLongAgo() throws IOException {
         api.patch("a", CUT).expect(200);
         assertThat(sendHalfClosed(patch("{\"bid_cpm\": 9}"))).isEqualTo(200);

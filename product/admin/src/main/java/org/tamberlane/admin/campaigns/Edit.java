@@ -57,8 +57,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        // Every creation names the advertiser, which no other edit needs to.
-        return new Change(stored, wanted, write(stored, wanted), json.hasNonNull("advertiser"));
+        return new Change(stored, wanted, write(stored, wanted), mayCreate());
+    }
+
+    /** Every creation names the advertiser, which no other edit needs to. */
+    private boolean mayCreate() {
+        return json.hasNonNull("advertiser") && (allowsVersion == null || allowsVersion.test(CampaignWrite.ABSENT));
     }
 
     /** Only an edit that names a version minds what else was written meanwhile. */
