@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Build;
 import org.tamberlane.command.Durations;
@@ -47,9 +48,12 @@ public final class Main {
         System.exit(status);
     }
 
-    /** Asked before the arguments are parsed, which takes most of a second. */
-    private static boolean runsNode(String... args) {
-        return args.length > 1 && List.of("ledger", "broker", "bidder").contains(args[0]) && args[1].startsWith("--");
+    /** Asked before the arguments are parsed, which takes most of a second. A node has only options and their values. */
+    static boolean runsNode(String... args) {
+        return args.length > 1
+                && List.of("ledger", "broker", "bidder").contains(args[0])
+                && IntStream.range(1, args.length)
+                        .allMatch(at -> args[at].startsWith("--") || args[at - 1].matches("--[^=]+"));
     }
 
     /** Builds only the subcommand that the arguments name, if they name one, since building each takes time. */
