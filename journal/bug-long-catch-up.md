@@ -15,3 +15,9 @@ Probing over the heartbeats' connection was rejected: nothing would then notice 
 **Tests.** `LongCatchUpTest` has both, and both failed first.
 
 **Cost.** A connection that goes silent in the middle of a snapshot is dialled anew up to 30 s later.
+
+## The same with the log
+
+A tester, also a model, showed on real processes that the fix covered only snapshots. Behind 0.5 MB a second, a follower was sent 68 MB for an import of 14 MB and never caught up: an append held up to 12 MB, and each new dial lost it whole.
+An append of several entries now holds at most 1 MB. With 256 KB or more unanswered, appends count as a transfer just as a snapshot does, and each answer counts as a chunk. The cost above now applies to those too.
+The test is `ledger_slow_link_never_catches_up`, which CI does not run. One entry that takes over 30 s to cross, such as 8 MiB at under 0.3 MB a second, would still be sent again and again.

@@ -34,7 +34,6 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 
 /**
@@ -48,6 +47,12 @@ final class Appender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
     private static final int MOST_ENTRIES_AT_ONCE = 16;
     private static final int MOST_APPENDS_UNANSWERED = 128;
+
+    /** Unless one entry is larger. The answers then show that a slow link works. */
+    private static final int MOST_BYTES_AT_ONCE = 1 << 20;
+
+    /** With this much on its way, a probe may time out behind it. */
+    private static final int TRANSFER_BYTES = 256 << 10;
 
     /** With the largest append, less than a follower queues for its disk, so that its Raft thread never waits. */
     private static final int MOST_BYTES_UNANSWERED = 32 << 20;
@@ -237,7 +242,7 @@ final class Appender extends LogAppenderBase {
         for (long index = first, end = Math.min(log.getNextIndex(), first + MOST_ENTRIES_AT_ONCE); index < end; ) {
             LogEntryProto entry = log.get(index++);
             bytes += entry == null ? 0 : entry.getSerializedSize();
-            if (entry == null || (bytes > ReplicatedLog.MAX_ENTRY_BYTES && append.getEntriesCount() > 0)) {
+            if (entry == null || (bytes > MOST_BYTES_AT_ONCE && append.getEntriesCount() > 0)) {
                 break;
             }
             append.addEntries(entry);
@@ -277,7 +282,7 @@ final class Appender extends LogAppenderBase {
         heartbeats.onSent(entries.isEmpty(), nowNanos);
         if (!entries.isEmpty()) {
             unanswered.add(new Sent(entries.getFirst().getIndex(), request.getSerializedSize(), nowNanos));
-            unansweredBytes += request.getSerializedSize();
+            setUnansweredBytes(unansweredBytes + request.getSerializedSize());
             follower.setNextIndex(entries.getLast().getIndex() + 1);
         }
         (entries.isEmpty() ? streams.beats : streams.entries).sendMessage(Messages.committingOnlyWhatMatches(request));
@@ -303,7 +308,7 @@ final class Appender extends LogAppenderBase {
     private void accept(AppendEntriesReplyProto reply) {
         mostAppends = Math.max(mostAppends, reply.getIsHearbeat() ? 1 : MOST_APPENDS_UNANSWERED);
         if (!reply.getIsHearbeat()) {
-            unansweredBytes -= unanswered.remove().bytes;
+            setUnansweredBytes(unansweredBytes - unanswered.remove().bytes);
             follower.updateMatchIndex(reply.getMatchIndex());
         }
         long matched = follower.getMatchIndex();
@@ -347,7 +352,18 @@ final class Appender extends LogAppenderBase {
             follower.setNextIndex(unanswered.getFirst().firstIndex);
         }
         unanswered.clear();
-        unansweredBytes = 0;
+        setUnansweredBytes(0);
+    }
+
+    /** Sending more to a connection that is already full does not show that it works. */
+    private void setUnansweredBytes(long bytes) {
+        boolean wasTransferring = unansweredBytes >= TRANSFER_BYTES;
+        if (bytes >= TRANSFER_BYTES && (!wasTransferring || bytes < unansweredBytes)) {
+            peer.onChunk();
+        } else if (bytes < TRANSFER_BYTES && wasTransferring) {
+            peer.onTransferEnd();
+        }
+        unansweredBytes = bytes;
     }
 
     /** Sends no entries until the work is done. Entries that it has read are dropped if the follower's place has moved. */

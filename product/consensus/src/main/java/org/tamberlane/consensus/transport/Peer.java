@@ -77,18 +77,18 @@ final class Peer {
         return done.thenApply(_ -> answer.resultNow());
     }
 
-    /** The connection has taken a snapshot's chunk, or brought the answer to one. */
+    /** The connection has taken a chunk of a snapshot or of a long stretch of log, or brought the answer to one. */
     void onChunk() {
         chunkNanos = System.nanoTime();
     }
 
     /** If so, calls may time out behind its chunks although the connection works. */
-    boolean isMovingSnapshot() {
+    boolean isTransferring() {
         return System.nanoTime() - chunkNanos < CHUNK_LIMIT.toNanos();
     }
 
-    /** The snapshot has arrived or broken off. */
-    void onSnapshotEnd() {
+    /** The transfer has arrived or broken off. */
+    void onTransferEnd() {
         chunkNanos = System.nanoTime() - CHUNK_LIMIT.toNanos();
     }
 

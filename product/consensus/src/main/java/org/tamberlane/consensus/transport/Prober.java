@@ -139,7 +139,7 @@ public final class Prober implements AutoCloseable {
             }
             reachable = false;
             boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
-            if (!closed && (!timedOut || (!connections.isMovingSnapshot() && ++timeouts >= TIMEOUTS_BEFORE_REDIAL))) {
+            if (!closed && (!timedOut || (!connections.isTransferring() && ++timeouts >= TIMEOUTS_BEFORE_REDIAL))) {
                 timeouts = 0;
                 connections.redial();
             }

@@ -39,7 +39,7 @@ final class SnapshotSender {
             }
         } finally {
             call.cancel("done", null);
-            peer.onSnapshotEnd();
+            peer.onTransferEnd();
         }
     }
 }
