@@ -15,3 +15,11 @@ We have no logs of the tester's run, so slow syncs are our inference from its ra
 **Cost.** After two split votes in a row, a further round is later by 0.4 s on average.
 
 **Still open.** A vote lapses after 1.5 s, which the [gate](start-up-gate.md) relies on. Where most disks can't cast one in that time, there is no leader until they can.
+
+## The longer rounds outlasted an outage
+
+Another tester, also a model, froze three followers while the leader handed over to the fourth. That candidate went through terms alone, and those that woke counted them all, so the returning majority began with the longest rounds.
+Now the count is cleared while the probes reach no majority, and terms that a replica missed count as one. `FailedTermsTest` has the count. In `ledger_backoff_after_outage`, which CI does not run, a leader now comes about a second after the majority.
+Two rounds of it took about 10 s while another cluster started on the same four processors, and probes between running nodes timed out.
+
+Elections with slow syncs remain slow. At 0.3 s a sync on a busy machine, the tester saw 6 to 13 s, and once a new leader that did not last. We saw that once too. Its guess is that many rounds are still drawn short, as only the longest time-out grows.

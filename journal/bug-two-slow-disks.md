@@ -11,3 +11,11 @@
 **Tests.** The script `ledger_two_slow_disks` failed before, and now ends at the third node. CI does not run it, and `LeaderHandOverTest` covers only the order.
 
 **Cost.** If a new leader's disk turns slow within 30 s, the shard may go to another region although its predecessor is near and well.
+
+## A slow disk took its shard back
+
+Another tester, also a model, slowed both disks of the home region. Half a minute after the shard had left, one of them asked for it again, and no cut was confirmed for 4 to 5 s. `PreferredLeader` took any disk for fit that was at most 10 entries behind, which a slow one is under a quiet log.
+Now it also waits until its last write took at most 0.1 s. A single slow write delays it only until the next. The test is `ledger_slow_disk_takes_shard_back`, which CI does not run.
+The cost is that a home region whose writes all take longer stays a follower, even if the others are as slow.
+
+**Still open.** A slow node that wins an election is judged before its term's first entry is applied. Ratis then refuses the hand-over, and the next try comes 10 s later.

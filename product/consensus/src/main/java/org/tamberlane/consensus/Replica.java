@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -70,7 +71,7 @@ public final class Replica<R> implements Closeable {
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
-    private final Map<String, Prober> probersByPeer = new TreeMap<>();
+    private final Map<String, Prober> probersByPeer = new ConcurrentSkipListMap<>();
     private final ReplicatedState<R> firstShard;
     private final Thread watch;
     private volatile boolean running;
@@ -106,12 +107,18 @@ public final class Replica<R> implements Closeable {
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
                     e);
         }
+        List<String> members = List.copyOf(settings.members().keySet());
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardFolder folder = new ShardFolder(settings.directory(), shard);
             ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
             RaftServer.Division division = server.getDivision(folder.groupId());
-            ShardGuard guard =
-                    new ShardGuard(division, folder, settings.members().size(), machine::isWhole, transport.strain());
+            ShardGuard guard = new ShardGuard(
+                    division,
+                    folder,
+                    members.size(),
+                    machine::isWhole,
+                    () -> isCutOffFrom(members),
+                    transport.strain());
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
             guards.add(guard);
         }

@@ -198,6 +198,11 @@ public final class ReplicatedLog<R> {
         return division.getRaftLog().getNextIndex() - 1;
     }
 
+    /** How long the last entries that this replica was sent took to reach its disk. */
+    public Duration lastWrite() {
+        return guard.lastWrite();
+    }
+
     /** The last entry on this replica's own disk. */
     public long durableIndex() {
         return division.getRaftLog().getFlushIndex();

@@ -21,6 +21,7 @@ final class LogWrites {
 
     private final RaftServer.Division division;
     private volatile CompletableFuture<?> answered = CompletableFuture.completedFuture(null);
+    private volatile long lastNanos;
 
     LogWrites(RaftServer.Division division) {
         this.division = division;
@@ -29,10 +30,20 @@ final class LogWrites {
     /** Holds back the answer to an append of entries. Call it in the order in which Ratis took them. */
     CompletableFuture<AppendEntriesReplyProto> onceSynced(
             long term, CompletableFuture<AppendEntriesReplyProto> answer) {
+        long startNanos = System.nanoTime();
         CompletableFuture<AppendEntriesReplyProto> synced =
                 answered.thenCompose(_ -> answer).thenCompose(reply -> onceFlushed(term, reply));
         answered = synced.handle((_, _) -> null);
-        return synced.thenApply(reply -> unlessOvertaken(term, reply));
+        return synced.thenApply(reply -> {
+            if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                lastNanos = System.nanoTime() - startNanos;
+            }
+            return unlessOvertaken(term, reply);
+        });
+    }
+
+    Duration last() {
+        return Duration.ofNanos(lastNanos);
     }
 
     /** Returns once all of the log is on disk. Nothing may be appended meanwhile. */

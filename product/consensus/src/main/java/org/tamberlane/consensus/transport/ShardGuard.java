@@ -64,12 +64,17 @@ public final class ShardGuard {
     private record Shunned(long term, long untilNanos) {}
 
     public ShardGuard(
-            RaftServer.Division division, ShardFolder folder, int members, BooleanSupplier stateIsWhole, Strain strain)
+            RaftServer.Division division,
+            ShardFolder folder,
+            int members,
+            BooleanSupplier stateIsWhole,
+            BooleanSupplier isCutOff,
+            Strain strain)
             throws IOException {
         this.division = division;
         this.folder = folder;
         this.strain = strain;
-        StretchedTimeouts.install(division, strain);
+        StretchedTimeouts.install(division, strain, isCutOff);
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
         this.gate = new Gate(folder);
@@ -111,6 +116,11 @@ public final class ShardGuard {
         return division.getRaftLog().getLastCommittedIndex()
                         - division.getInfo().getLastAppliedIndex()
                 > MOST_UNAPPLIED_ENTRIES;
+    }
+
+    /** How long the last entries from a leader took to reach this replica's disk. */
+    public Duration lastWrite() {
+        return writes.last();
     }
 
     /** How long ago a leader last sent anything. */

@@ -3,6 +3,7 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
@@ -16,23 +17,25 @@ final class StretchedTimeouts implements DivisionProperties {
     private final DivisionProperties fixed;
     private final DivisionInfo info;
     private final Strain strain;
+    private final BooleanSupplier isCutOff;
 
-    /** The last term that was seen to have a leader. Ratis asks about once a second while there is one. */
-    private volatile long ledTerm;
+    /** Ratis asks for the time-out in each round, and about once a second while there is a leader. */
+    private final FailedTerms failedTerms;
 
-    private StretchedTimeouts(RaftServer.Division division, Strain strain) {
+    private StretchedTimeouts(RaftServer.Division division, Strain strain, BooleanSupplier isCutOff) {
         this.fixed = division.properties();
         this.info = division.getInfo();
         this.strain = strain;
-        this.ledTerm = info.getCurrentTerm();
+        this.isCutOff = isCutOff;
+        this.failedTerms = new FailedTerms(info.getCurrentTerm());
     }
 
     /** Ratis has no setting that can change while it runs. */
-    static void install(RaftServer.Division division, Strain strain) throws IOException {
+    static void install(RaftServer.Division division, Strain strain, BooleanSupplier isCutOff) throws IOException {
         try {
             Field field = division.getClass().getDeclaredField("divisionProperties");
             field.setAccessible(true);
-            field.set(division, new StretchedTimeouts(division, strain));
+            field.set(division, new StretchedTimeouts(division, strain, isCutOff));
         } catch (ReflectiveOperationException e) {
             throw new IOException("This version of Ratis keeps its time-outs elsewhere", e);
         }
@@ -46,10 +49,10 @@ final class StretchedTimeouts implements DivisionProperties {
     @Override
     public TimeDuration maxRpcTimeout() {
         long term = info.getCurrentTerm();
-        if (info.getLeaderId() != null) {
-            ledTerm = term;
-        }
-        return fixed.maxRpcTimeout().add(strain.electionSlack(term - ledTerm).toMillis(), TimeUnit.MILLISECONDS);
+        long failed = info.getLeaderId() != null || isCutOff.getAsBoolean()
+                ? failedTerms.clear(term)
+                : failedTerms.countUpTo(term);
+        return fixed.maxRpcTimeout().add(strain.electionSlack(failed).toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

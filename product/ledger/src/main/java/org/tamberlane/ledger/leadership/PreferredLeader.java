@@ -27,6 +27,9 @@ public final class PreferredLeader {
     private static final int MOST_PATIENCE_CHECKS = 3_600;
     private static final int MOST_ENTRIES_BEHIND = 10;
 
+    /** A slower disk keeps up with a quiet log, but would be slow to win the election and soon give the shard up. */
+    private static final Duration LONGEST_WRITE = Duration.ofMillis(100);
+
     private final Node<LedgerConfig> node;
     private final HostedShard shard;
     private final Thread thread;
@@ -60,7 +63,7 @@ public final class PreferredLeader {
         for (int waited = 0; ; ) {
             Thread.sleep(CHECK);
             waited = shouldLead() ? waited + 1 : 0;
-            if (waited >= patience) {
+            if (waited >= patience && shard.log().lastWrite().compareTo(LONGEST_WRITE) <= 0) {
                 ask();
                 waited = 0;
                 patience = Math.min(2 * patience, MOST_PATIENCE_CHECKS);
