@@ -190,15 +190,76 @@ class WrongClockTest {
         story.wall(NEXT_YEAR);
         story.pass(7_200_000);
         story.wall("2028-01-05T12:00:00Z");
+        story.pass(20_000);
         story.put(Story.campaign(20));
         assertThat(story.book().recentDays()).noneMatch(day -> day.date().getYear() == 2027);
-        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(9);
+        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(19);
 
         story.wall("2027-01-04T14:00:00Z");
         assertThat(grantAt("2027-01-04T14:00:00Z")).isZero();
         story.pass(120_000);
         story.wall("2027-01-05T00:01:00Z");
         assertThat(grantAt("2027-01-05T00:01:00Z")).isEqualTo(20);
+    }
+
+    @Test
+    void aCutHoldsOnceTheRealDayIsFinal() {
+        Story.Holder first = story.holder().want(4);
+        IntStream.range(0, 4).forEach(_ -> story.win(first.bid(), 1));
+        story.wall(NEXT_YEAR);
+        story.pass(7_200_000);
+        story.wall("2028-01-05T12:00:00Z");
+        story.put(Story.campaign(5));
+        story.restart();
+        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {AGAIN, NEXT_YEAR})
+    void aFalseDateLeavesTheNextRealDayItsBudgetAfterAnOutage(String brokersTime) {
+        story.wall(NEXT_YEAR);
+        story.pass(6_000);
+        assertThat(grantAt(brokersTime)).isEqualTo(10);
+        story.wall(AGAIN);
+        story.pass(30_000);
+        story.restart();
+
+        story.wall("2027-01-05T09:00:00Z");
+        assertThat(grantAt("2027-01-05T09:00:00Z")).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFalseDateThatLastsPastMidnightCountsOnEachRealDayWhatItGotThen(boolean bidsAfterMidnight) {
+        story.wall(NEXT_YEAR);
+        story.pass(6_000);
+        Story.Holder first = story.holder().want(4);
+        IntStream.range(0, 4).forEach(_ -> story.win(first.bid(), 1));
+        story.pass(1_000, first);
+        story.put(Story.campaign(5));
+        assertThat(grantAt("2027-01-04T23:59:00Z")).isEqualTo(1);
+        story.put(Story.campaign(10));
+        story.pass(120_000);
+        if (bidsAfterMidnight) {
+            assertThat(grantAt("2027-01-05T00:01:00Z")).isEqualTo(5);
+        }
+        story.restart();
+
+        story.wall("2027-01-05T00:01:10Z");
+        // The dollar that is still held may have been bid on either day.
+        assertThat(grantAt("2027-01-05T00:01:10Z")).isEqualTo(bidsAfterMidnight ? 4 : 10);
+    }
+
+    @Test
+    void aLeapInTheLastMinutesOfADayOpensNoBudget() {
+        Story.Holder first = story.holder().want(10);
+        IntStream.range(0, 10).forEach(_ -> story.win(first.bid(), 1));
+        story.wall(NEXT_YEAR);
+        story.pass(6_000);
+
+        assertThat(grantAt("2027-01-04T23:58:00Z")).isZero();
+        story.pass(120_000);
+        assertThat(grantAt("2027-01-05T00:00:01Z")).isEqualTo(10);
     }
 
     @Test

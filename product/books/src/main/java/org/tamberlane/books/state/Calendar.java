@@ -104,6 +104,7 @@ final class Calendar {
             if (resumed != null) {
                 book.days.enter(resumed, timeline.wallMillis(), timeline.bidStampMillis());
             }
+            RealDay.noteReturn(book, timeline);
             lister.relist(book, recall);
         }
     }
@@ -202,6 +203,7 @@ final class Calendar {
             recall = true;
         }
         book.days.enter(next, wallMillis, timeline.bidStampMillis());
+        RealDay.noteTurn(book, ending, timeline);
         return recall;
     }
 

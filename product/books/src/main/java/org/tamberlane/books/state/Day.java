@@ -46,6 +46,12 @@ public final class Day {
     /** The newest stamp that a bid of this day can carry. */
     long lastStampMillis = RUNNING;
 
+    /** Of a false date: the latest real time at which it may have been given money or bid on. */
+    long lastRealMillis = RUNNING;
+
+    /** Of a false date: what it was charged before the real day of that time. */
+    long chargedOnEarlierDaysNanoUsd;
+
     /** Whether it was open, and its date is still to come. */
     boolean awaited;
 
@@ -247,9 +253,13 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        if (credits.size() > 0 || !refused.equals(Refused.NONE)) {
+        boolean wasFalse = lastRealMillis != RUNNING || chargedOnEarlierDaysNanoUsd > 0;
+        if (credits.size() > 0 || !refused.equals(Refused.NONE) || wasFalse) {
             Totals.writeByExchange(out, credits.toMap());
             refused.write(out);
+        }
+        if (wasFalse) {
+            out.number(lastRealMillis).number(chargedOnEarlierDaysNanoUsd);
         }
     }
 
@@ -275,6 +285,10 @@ public final class Day {
             Totals.readByExchange(in).forEach(day.credits::add);
             day.refused = Refused.read(in);
             day.sumLateWriteOffs();
+        }
+        if (in.more()) {
+            day.lastRealMillis = in.amount();
+            day.chargedOnEarlierDaysNanoUsd = in.amount();
         }
         return day;
     }

@@ -27,6 +27,11 @@ final class Days {
     /** No date up to this one can be today again. */
     private int newestRemoved;
 
+    /** The epoch day that a leap last ended, or zero. It can be final while it is still the real day. */
+    int leaptFromDay;
+
+    long leaptFromBudgetNanoUsd;
+
     /** The last of them is today. */
     Days(Sums sums, List<Day> oldestFirst) {
         this.sums = sums;
@@ -170,6 +175,9 @@ final class Days {
         out.number(byDate.indexOf(today)).number(byDate.indexOf(tomorrow) + 1L);
         out.number(newestRemoved);
         out.list(byDate, (item, day) -> item.number(byDate.indexOf(day.earlier()) + 1L));
+        if (leaptFromDay != 0) {
+            out.number(leaptFromDay).number(leaptFromBudgetNanoUsd);
+        }
     }
 
     void readOrder(WireReader in) {
@@ -179,6 +187,10 @@ final class Days {
         List<Integer> earlier = in.list(WireReader::index);
         for (int i = 0; i < byDate.size(); i++) {
             byDate.get(i).setEarlier(optional(earlier.get(i)));
+        }
+        if (in.more()) {
+            leaptFromDay = (int) in.number();
+            leaptFromBudgetNanoUsd = in.amount();
         }
     }
 

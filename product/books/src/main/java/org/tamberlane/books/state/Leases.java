@@ -200,6 +200,9 @@ final class Leases {
                 || report.wantedNanoUsd() != accounts.rows.get(account, Accounts.WANTED)
                 || !report.large().equals(accounts.largeWant(account))
                 || report.urgent() != accounts.has(account, Accounts.URGENT)) {
+            if (used > 0) {
+                RealDay.noteUse(accounts, account, timeline);
+            }
             long forfeited = accounts.note(account, report, used);
             long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
             long forfeitStampMillis = Math.clamp(report.usedStampMillis() - report.forfeitAgeMillis(), 0, stampMillis);
@@ -255,6 +258,7 @@ final class Leases {
                 ? asked
                 : room - room % Math.max(1, accounts.book(account).terms.bidNanoUsd());
         if (more > 0) {
+            RealDay.noteUse(accounts, account, timeline);
             accounts.grant(account, more);
             lease.announceGrant(account);
         }
