@@ -45,3 +45,19 @@ On real processes, `money_leap_bills_two_budgets` makes 40, 30 and 30 bids on a 
 **Cost.** Six bytes in each renewal. Money that was bid under a false date counts twice, against the real day and against that date when it comes. A fleet whose brokers and bidders are all a day slow shares each budget with the day before.
 
 **Not solved.** One broker or bidder that shares the leap confirms it, and the bytes are then those of a real outage. Once the clocks are right, the real day does leave room for what was spent. A false date that has moved to the history no longer counts.
+
+## What that fix broke
+
+An independent tester, a model, found two regressions and a gap within an hour.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `money_false_date_takes_next_day` | The day after a leap made 0 of 100 bids. | A false date counted whole if its last stamp might lie in the real day. Ledger time stands still in an outage, and a leap can last past midnight. | A false date notes the real time of each grant and use, and what it was charged before that real day. The correction caps that time. |
+| `money_raise_after_leap_ignored` | A raise brought no bids until the real midnight. A cut was not fully heeded either. | Once the real day was in the history, only what it had left of its old budget was known. | A campaign keeps the budget of the day that a leap ended, which gives what that day spent. |
+| `money_late_leap_bills_two_budgets` | A leap at 23:55 opened a second budget. | The five minutes by which a day may open early were also applied to the real date. | The real date is the witnesses' own. |
+
+**Tests.** Six new cases in `WrongClockTest`, which all failed first. An older one had asserted that the raise was ignored, and now requires it.
+
+**Cost.** Two numbers in a snapshot for each false date, and two for a campaign that has skipped a date. What a false date holds at a real midnight counts on both days, if it is used again.
+
+**Not solved.** If a broker or bidder shares the leap, and the correction comes after the real midnight, the whole false date counts on the day of the correction. Nothing says when its bids were made.

@@ -40,6 +40,8 @@ If that one could fetch no money, as in an election, the bidder gave up a full l
 
 ## Still open
 
+- **That cost can be a gap in bidding.** An independent tester, a model, paused a bidder for 1 s as its broker froze (`lease_own_stall_delays_move`). The gap was about 0.5 s, where the last release had 0.2 s.
+  We kept the fix, since the loop that it ends needs no fault and lasts. A shorter wait after a stall might close the gap, but could bring the loop back, and we have not tried it.
 - **Permits after the kill are no better.** Each bidder now opens one lease, but 71 of them do that at once on six processors, and their threads stood still for up to 1.6 s, which is longer than a permit.
   A bidder with a processor to itself has about a second for those 35 ms. We did not measure one with ten times the campaigns. The cure is a lease that opens without a walk over every campaign.
 - **A move back to a broker that is slow** still gives up leases whose permits run low, up to 235 in one run, until patience has grown. The bidders kept their old leases meanwhile.
