@@ -1,10 +1,15 @@
 package org.tamberlane.simulator.world;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Limits;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.leader.HoldPlan;
+import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
@@ -14,7 +19,7 @@ final class EditCall {
     private static final long POLL_MILLIS = 10;
     private static final long LONGEST_QUEUE_MILLIS = 2_500;
 
-    /** The admin API refuses an edit that cuts nothing if its node has stood still for this long. */
+    /** The admin API refuses an edit that loosens anything if its node has stood still for this long. */
     private static final long STALL_MILLIS = 1_000;
 
     private final Replica replica;
@@ -47,13 +52,13 @@ final class EditCall {
     }
 
     void poll() {
-        if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && !mayCut()) {
+        if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && loosens()) {
             answer(false);
             return;
         }
         if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
-            edit.allowLateHold(!mayCut(), node.clockNanos());
+            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()), node.clockNanos());
             edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {
@@ -71,8 +76,23 @@ final class EditCall {
         }
     }
 
-    private boolean mayCut() {
-        return HoldPlan.mayCut(command, replica.log.books().state());
+    private boolean loosens() {
+        if (!(command instanceof Command.Edit change)) {
+            return command instanceof Command.Switch turn && !turn.stopped();
+        }
+        return change.writes().stream().anyMatch(write -> {
+            CampaignBook book = replica.log
+                    .books()
+                    .state()
+                    .campaignsById()
+                    .get(write.campaign().id());
+            if (book == null) {
+                return false;
+            }
+            Set<Merge.Part> looser = Limits.of(write.campaign()).looserThan(Limits.of(book.packed()));
+            Merge merge = write.merge();
+            return merge == null ? !looser.isEmpty() : !Collections.disjoint(looser, merge.parts());
+        });
     }
 
     /** Without a leader in reach, it tries the other replicas in turn. */
