@@ -297,6 +297,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
 | [bug-stalled-backup-keeps-lock](bug-stalled-backup-keeps-lock.md) | A backup that stalled on one node's disk kept out all later ones |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
+| [bug-stop-deadlocks-in-ratis](bug-stop-deadlocks-in-ratis.md) | A ledger node's stop could hang for good |
 | [bug-two-slow-disks](bug-two-slow-disks.md) | Two slow disks passed the leadership back and forth |
 | [bug-unheard-failures](bug-unheard-failures.md) | Failures that nobody heard of |
 | [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |

@@ -194,6 +194,9 @@ public final class Replica<R> implements Closeable {
         running = false;
         watch.interrupt();
         probersByPeer.values().forEach(Prober::close);
+        for (ReplicatedLog<R> log : logs) {
+            CacheEviction.stop(log.raftLog());
+        }
         server.close();
         transport.close();
     }
@@ -275,6 +278,7 @@ public final class Replica<R> implements Closeable {
         long saved = machine.getLastAppliedTermIndex().getIndex();
         // Ratis loads a log that does not meet its snapshot, and then can neither apply nor append.
         if (lastLogged != null && (log.getStartIndex() > saved + 1 || lastLogged.getIndex() < saved)) {
+            CacheEviction.stop(log);
             server.groupManagement(
                     GroupManagementRequest.newRemove(client, server.getId(), 1, folder.groupId(), false, false));
             throw new CorruptedFileException(folder.snapshots().toFile(), "the log does not go on from entry " + saved);

@@ -23,6 +23,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
@@ -285,6 +286,10 @@ public final class ReplicatedLog<R> {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    RaftLog raftLog() {
+        return division.getRaftLog();
     }
 
     private RaftGroupId groupId() {

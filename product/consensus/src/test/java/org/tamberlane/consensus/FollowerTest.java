@@ -10,10 +10,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +51,39 @@ class FollowerTest {
         CodeInjectionForTesting.remove(LOG_WRITER);
         CodeInjectionForTesting.remove(APPENDING);
         stopAlone();
+    }
+
+    /** The staged eviction wants the log's lock just as it is told to stop. */
+    @Test
+    void aStopDoesNotDeadlockWithAnEvictionFromTheCache() throws Exception {
+        var log = (RaftLogBase) cluster.log(SELF).raftLog();
+        var evicting = new CompletableFuture<Void>();
+        var gotLock = new CompletableFuture<Boolean>();
+        CacheEviction.stop(log);
+        var staged = new AwaitToRun("staged", () -> {
+            evicting.complete(null);
+            while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+            }
+            gotLock.complete(CompletableFuture.supplyAsync(
+                            () -> {
+                                log.writeLock().close();
+                                return true;
+                            },
+                            Thread.ofPlatform()::start)
+                    .completeOnTimeout(false, 20, TimeUnit.SECONDS)
+                    .join());
+        });
+        CacheEviction.field(log).set(log, staged.start());
+        await().atMost(PATIENCE).until(() -> {
+            staged.signal();
+            return evicting.isDone();
+        });
+
+        stopAlone();
+        startAlone();
+
+        assertThat(gotLock).isCompletedWithValue(true);
     }
 
     @Test
