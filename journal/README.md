@@ -303,6 +303,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
 | [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
+| [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | Earlier measurements of what the fixes cost |
 | [leads-crashes-and-logs](leads-crashes-and-logs.md) | Suspected faults in logs, crashes and load, and what each came to |
 | [leads-money-and-answers](leads-money-and-answers.md) | Suspected faults in money and answers, and what each came to |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |

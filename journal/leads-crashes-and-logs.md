@@ -50,3 +50,4 @@ Independent testers, which were models, listed these as suspected faults of b6e1
 **The stall.** A bidder counts all its waiting wins for each claim, on the thread that also renews its leases. We timed the ticks of one committer with a model disk, on a busy machine. Every 2.5 s one took about 0.3 s with 200,000 or 2 million wins of 40,000 campaigns, and 1.1 s with 2 million of 400,000.
 A renewal made in that tick is dated before the stall, so past 0.3 s it looks unanswered, and the wallet asks another broker. That last step was read, and not run.
 From format 6 the wins are counted twice, the first time only to see whether any is due. Stopping that count at its first win halved the larger cases, which is not enough. The cure is to spread the count over ticks, and we did not attempt that: claims must cover every win taken before their stamp.
+The first count now stops at its first win, and a bidder no longer [blames its broker](bug-84-starved-bidders-keep-moving.md) for its own stall. The stall itself remains, and was not measured again.
