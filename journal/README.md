@@ -282,6 +282,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
 | [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
+| [bug-plan-below-zero](bug-plan-below-zero.md) | A plan below zero made an entry that no replica could read |
 | [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |

@@ -95,3 +95,4 @@ Each has a test whose name starts with `knownIssue`.
 Fresh seed 149010226578426 reported a bid 5 s after a confirmed pause. An earlier edit had sat in the model's planning queue through a freeze of 20 s, and was then sent and acknowledged.
 The product refuses it (`StalledNodeTest`), but the simulator stands in for the admin API, and did not. It now does, for an edit that loosens anything, and no check changed. Seed 149010226600155 had the same cause.
 We first refused all that cut nothing, and an independent reader, a model, saw that this took creations and lower prices out of the model.
+Seed 55096601847673 then showed that one which changes nothing must go too: the product logs it as a read, where the model wrote it over a later pause.

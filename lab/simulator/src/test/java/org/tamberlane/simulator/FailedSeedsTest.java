@@ -34,7 +34,10 @@ class FailedSeedsTest {
         "830170331864, short claims named no bids",
         "830170890207, short claims kept money under every lease",
         "940170460501, short claims kept too much",
-        "149010226578426, the model made an edit that had been queued in a frozen node"
+        "149010226578426, the model made an edit that had been queued in a frozen node",
+        "55096601847673, the model wrote such an edit though it had changed nothing",
+        "55096601834056, a plan fell below zero and its entry could not be read",
+        "55096601852034, a plan fell below zero and its snapshot could not be read"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
@@ -47,7 +50,12 @@ class FailedSeedsTest {
      * failure of another kind fails the test.
      */
     @ParameterizedTest(name = "{0}: {1}")
-    @CsvSource({"940170340645, under overload the ledger committed", "940170660168, under overload the ledger committed"
+    @CsvSource({
+        "940170340645, under overload the ledger committed",
+        "940170660168, under overload the ledger committed",
+        "55096601837696, still holds",
+        "55096601856366, still holds",
+        "186327310378804, had no permit or no money"
     })
     void failsOnlyAsIsKnown(long seed, String symptom) {
         assertNoFailureBut(symptom, Simulation.run(Simulation.Plan.ANY, seed, _ -> {}));

@@ -1,6 +1,7 @@
 package org.tamberlane.simulator.world;
 
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -52,7 +53,7 @@ final class EditCall {
     }
 
     void poll() {
-        if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && loosens()) {
+        if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && mayUndoACut()) {
             answer(false);
             return;
         }
@@ -76,7 +77,8 @@ final class EditCall {
         }
     }
 
-    private boolean loosens() {
+    /** The admin API logs one that changes nothing as a read, but here it would be written. */
+    private boolean mayUndoACut() {
         if (!(command instanceof Command.Edit change)) {
             return command instanceof Command.Switch turn && !turn.stopped();
         }
@@ -89,9 +91,12 @@ final class EditCall {
             if (book == null) {
                 return false;
             }
-            Set<Merge.Part> looser = Limits.of(write.campaign()).looserThan(Limits.of(book.packed()));
+            Limits sent = Limits.of(write.campaign());
+            Limits stored = Limits.of(book.packed());
             Merge merge = write.merge();
-            return merge == null ? !looser.isEmpty() : !Collections.disjoint(looser, merge.parts());
+            Set<Merge.Part> parts = merge == null ? EnumSet.allOf(Merge.Part.class) : merge.parts();
+            return !Collections.disjoint(sent.looserThan(stored), parts)
+                    || Collections.disjoint(sent.otherThan(stored), parts);
         });
     }
 

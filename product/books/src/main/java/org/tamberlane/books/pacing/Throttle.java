@@ -229,7 +229,7 @@ final class Throttle {
 
     /** What is used well beyond the lead went to a large bid. Less could be standing money. */
     private double drawnFromSavings(PlanMark from, DayMoney money, WinRates rates) {
-        double left = (double) (Math.min(money.budget(), money.total()) - money.owed());
+        double left = (double) Math.max(0, Math.min(money.budget(), money.total()) - money.owed());
         double lastLead = LEAD_SHARE * left + LEAD_MILLIS * from.perMilli();
         double beyond = used(from, money, rates) - from.plannedAt(money.wallMillis()) - lastLead;
         return beyond > 2 * lastLead ? Math.min(beyond, saved(from, money)) : 0;
