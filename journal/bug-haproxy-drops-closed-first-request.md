@@ -8,7 +8,7 @@
 Couriers hid that behind the relay. We had then sent notices round the relay when HAProxy is stopping or crowded, and called that "bug 28 again", where it was worse.
 
 **Fix.** A connection that has ended is never switched. It is relayed, even in a reload or up to 80% full, and beyond that its notices go straight to the couriers, which frees its slot.
-The relay's inner socket has a frontend of its own that is HTTP from the start, and both share their rules.
+It is relayed to a frontend of its own that is HTTP from the start, and both share their rules.
 
 **Rejected.** Passing such connections to the bidders as TCP needs no inner socket, but a fifth list of bidders, and loses the retries and the stamp.
 
@@ -18,3 +18,9 @@ Our first tests passed without the fix. A new connection is read once before it 
 **Cost.** One Lua call for each new connection, which was not measured.
 
 **Left.** Over 80% full, a sender that half-closes with its first request gets no answer, though its wins are kept. And once a stop that is no reload has closed the inner socket, such a win on a connection that was opened earlier is lost.
+
+## What that fix broke
+
+At first every relayed connection went to the new frontend. `BalancerClocksTest` passed four times, and then failed in CI: a bid request that was pipelined behind a slow win got the date of that win's answer, so its bid could have been late.
+With 40 such clients on a busy machine it was 77 of 1,000 requests, and none with the file from before. A connection that is HTTP from its start seems not always to be watched while its first request is served, so the next one is read a pass later. We did not confirm that in the source.
+Now only connections that have ended go there, as they have nothing more to read, and none of 2,400 was misdated. The test shows this bug only by chance.
