@@ -10,6 +10,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,7 +23,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * horizon. That of 346d2d1 has simulator runs, and random stories of midnights, wrong dates, zone edits across the date
  * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs. That of
  * 8187283 has simulator runs with corrections, write-offs and changes of the win window. That of b6e10370 has those,
- * wins past the horizon and a wrong date.
+ * wins past the horizon and a wrong date. That of b37adb33 has those in format 6, and restores.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -39,6 +40,7 @@ class ReleasedLogTest {
         logs.addAll(logsOf("346d2d1"));
         logs.addAll(logsOf("8187283"));
         logs.addAll(logsOf("b6e10370"));
+        logs.addAll(logsOf("b37adb33"));
         return logs;
     }
 
@@ -67,17 +69,18 @@ class ReleasedLogTest {
     @ParameterizedTest
     @MethodSource("logs")
     void replicasAgreeWhicheverSnapshotTheyStartFrom(Log log) throws IOException {
-        var fromNothing = new Books();
+        var history = new MemoryHistoryLog();
+        var fromNothing = new Books(history);
         replay(fromNothing, log.entries());
         byte[] expected = upgraded(fromNothing);
 
         assertThat(log.snapshots()).hasSize(4);
         for (Saved saved : log.snapshots()) {
-            Books books = Books.read(new ByteArrayInputStream(saved.snapshot()));
+            Books books = Books.read(new ByteArrayInputStream(saved.snapshot()), history);
             int half = (saved.entriesApplied() + log.entries().size()) / 2;
             replay(books, log.entries().subList(saved.entriesApplied(), half));
             // This build may take a snapshot of its own before it has replayed all.
-            books = Books.read(new ByteArrayInputStream(Story.bytes(books.capture())));
+            books = Books.read(new ByteArrayInputStream(Story.bytes(books.capture())), history);
             replay(books, log.entries().subList(half, log.entries().size()));
 
             assertThat(upgraded(books))
