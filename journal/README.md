@@ -275,6 +275,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-haproxy-drops-closed-first-request](bug-haproxy-drops-closed-first-request.md) | HAProxy dropped a first request whose sender had already closed |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
+| [bug-jdk-26-cuts-long-answers](bug-jdk-26-cuts-long-answers.md) | On JDK 26, a command's answer would end after 60 s |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-long-catch-up](bug-long-catch-up.md) | A replica that caught up slowly restarted its snapshot, and deposed its leader |
 | [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |

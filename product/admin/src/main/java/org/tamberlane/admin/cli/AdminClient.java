@@ -193,13 +193,13 @@ public final class AdminClient implements AutoCloseable {
 
     private Attempt ask(URI url, String path, String key, Consumer<HttpRequest.Builder> complete) {
         var request = HttpRequest.newBuilder(at(url, path))
-                .timeout(ANSWER_LIMIT)
                 .header(EditKeys.HEADER, key)
                 .header("Authorization", "Bearer " + token);
         complete.accept(request);
         HttpRequest built = request.build();
         boolean hasLargeBody = built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
-        return new Attempt(url, hasLargeBody, http.sendAsync(built, HttpResponse.BodyHandlers.ofInputStream()));
+        return new Attempt(
+                url, hasLargeBody, vigil(url).ask(built, built.timeout().orElse(ANSWER_LIMIT)));
     }
 
     private List<URI> urlsBut(Set<URI> others) {

@@ -9,6 +9,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -19,6 +22,18 @@ record Vigil(HttpClient http, URI probe) {
     static final String FROZEN = "it has answered nothing for " + SILENCE.toSeconds() + " s";
 
     private static final Duration PROBE_GAP = Duration.ofSeconds(1);
+
+    /** Hangs up unless the answer begins within the limit. From JDK 26, a request's own time-out also ends its body. */
+    CompletableFuture<HttpResponse<InputStream>> ask(HttpRequest request, Duration limit) {
+        var sent = http.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream());
+        return sent.copy().orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS).exceptionallyCompose(failure -> {
+            if (!(failure instanceof TimeoutException)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            sent.cancel(true);
+            return CompletableFuture.failedFuture(new HttpTimeoutException("request timed out"));
+        });
+    }
 
     /** Calls {@code onSilence} after each probe that gets no answer, until that returns true or the thread is interrupted. */
     Thread keep(BooleanSupplier onSilence) {

@@ -19,9 +19,8 @@ import picocli.CommandLine.Command;
 public final class UpgradeCommand extends AdminCommand {
     @Override
     protected void run(AdminClient client) throws IOException, InterruptedException {
-        try (InputStream view = client.send(
-                "/v1/ledger/upgrade",
-                request -> request.POST(HttpRequest.BodyPublishers.noBody()).timeout(AdminClient.ANSWER_LIMIT))) {
+        try (InputStream view =
+                client.send("/v1/ledger/upgrade", request -> request.POST(HttpRequest.BodyPublishers.noBody()))) {
             int format = Json.MAPPER.readTree(view).path("newest_format").asInt();
             if (format < Format.NEWEST) {
                 throw new UserError(
