@@ -1,6 +1,7 @@
 package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.escrow.Rig.BID;
 import static org.tamberlane.escrow.Rig.REVISION;
 
@@ -18,6 +19,7 @@ import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Standing;
+import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
@@ -286,6 +288,26 @@ class LeasingTest {
     }
 
     @Test
+    void stopsWhoseNodeHasDiedStopOnlyTheirRegionAndExchange() {
+        for (Stops stops :
+                List.of(new Stops(false, List.of("west"), List.of()), new Stops(false, List.of(), List.of("x")))) {
+            var scope = EditScope.stopSwitch(stops);
+            rig.replica.abandon(rig.replica.hold(scope, false, rig.nowNanos), rig.nowNanos);
+        }
+        for (int millis = 0; millis < 7_000; millis += 10) {
+            rig.run(10);
+            Permit permit = rig.wallet.permit();
+            assertThat(permit.isValid(rig.nowNanos)).as("after %d ms", millis).isTrue();
+            assertThat(permit.stops().stops("east", "y")).isFalse();
+            if (millis >= Terms.PERMIT_MILLIS && millis < Terms.BROKER_PERMIT_MILLIS) {
+                assertThat(permit.stops().stops("west", "y")).isTrue();
+                assertThat(permit.stops().stops("east", "x")).isTrue();
+            }
+        }
+        assertThat(rig.wallet.permit().stops()).isEqualTo(Stops.NONE);
+    }
+
+    @Test
     void anOutdatedDefinitionGetsNoMoney() {
         assertThat(rig.wallet.permit().reserve(0, REVISION - 1, BID)).isNegative();
         assertThat(rig.wallet.permit().isSuperseded(0, REVISION - 1)).isTrue();
@@ -393,6 +415,92 @@ class LeasingTest {
         assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened);
         assertThat(rig.wallet.permit().lease()).isEqualTo(lease);
         assertThat(rig.bid()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {800, 1_000, 1_200, 2_000})
+    void aBidderThatWakesToAFrozenBrokerSoonAsksAnother(int stallMillis) {
+        rig.lost = hop -> hop.broker().equals("a");
+        rig.stallWallet(stallMillis);
+        rig.run(10);
+        assertThat(rig.wallet.isSettled(rig.nowNanos)).isFalse();
+        rig.run(60);
+        assertThat(rig.wallet.broker()).isEqualTo("b");
+    }
+
+    @Test
+    void aBidderThatOnlyWakesForMomentsDoesNotBlameItsBroker() {
+        long opened = rig.brokers.get("b").openedLeases();
+        rig.stallWallet(1_000);
+        rig.run(10);
+        rig.stallWallet(1_000);
+        rig.run(500);
+        assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 120})
+    void aBidderThatWakesWaitsAsLongAsItsBrokerUsuallyTakes(int replyMillis) {
+        long opened = rig.brokers.get("b").openedLeases();
+        rig.delayMillis = hop -> !hop.withLedger() && hop.message() instanceof Message.Reply ? replyMillis : 0;
+        rig.run(3_000);
+        rig.stallWallet(1_000);
+        rig.run(1_000);
+        assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened);
+    }
+
+    @Test
+    void aBidderOpensNoLeaseThatItsBrokersLateAnswerHasMadeNeedless() {
+        rig.delayMillis = hop -> hop.withLedger() ? 0 : hop.broker().equals("a") ? 30 : 70;
+        rig.stallWallet(1_000);
+        long opened = rig.brokers.get("b").openedLeases();
+        for (int millis = 0; millis < 1_000; millis += 10) {
+            rig.run(10);
+            assertThat(rig.wallet.broker()).isEqualTo("a");
+        }
+        assertThat(rig.brokers.get("b").openedLeases()).isEqualTo(opened + 1);
+    }
+
+    /** A starved thread takes 40 microseconds for each slice that it opens, and does nothing else meanwhile. */
+    @Test
+    void aStarvedBidderStillLosesItsPermitWhileItOpensALease() {
+        rig.listMore(40_000);
+        rig.run(3_000);
+        rig.lost = hop -> hop.broker().equals("a");
+        int withoutPermit = 0;
+        for (int millis = 0, busyMillis = 0; millis < 4_000; millis += 10) {
+            rig.pricesHeard = 0;
+            if (busyMillis >= 10) {
+                rig.stallWallet(10);
+            } else {
+                rig.run(10);
+            }
+            busyMillis = Math.max(0, busyMillis - 10) + rig.pricesHeard / 25;
+            withoutPermit += rig.wallet.permit().isValid(rig.nowNanos) ? 0 : 10;
+        }
+        int gapMillis = withoutPermit;
+        assertThat(gapMillis).isLessThan(1_200);
+        assertThatThrownBy(() -> assertThat(gapMillis).isLessThan(250), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** The other broker is slow, but not silent for so long that it is given up. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600})
+    void aDrainingBrokerWhosePeerIsSlowLeavesNoGap(int slowMillis) {
+        rig.listStanding(1, 16);
+        rig.run(12_000);
+        rig.delayMillis = hop -> hop.broker().equals("b") && !hop.withLedger() ? slowMillis / 2 : 0;
+        rig.brokers.get("a").drain(rig.nowNanos);
+        for (int millis = 0; millis < 8_000; millis += 10) {
+            rig.run(10);
+            assertThat(rig.wallet.permit().isValid(rig.nowNanos))
+                    .as("after %d ms", millis)
+                    .isTrue();
+            assertThat(rig.wallet.permit().fundingState(1))
+                    .as("after %d ms", millis)
+                    .isEqualTo(FundingState.FUNDED);
+        }
     }
 
     @Test

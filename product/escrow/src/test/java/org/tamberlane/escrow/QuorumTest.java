@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.PendingEdit.Step;
@@ -33,6 +35,7 @@ class QuorumTest {
     private static final String BROKER = "broker";
     private static final int CAMPAIGN = 7;
     private static final int CAMPAIGNS = 10;
+    private static final Stops EXCHANGE = new Stops(false, List.of(), List.of("x"));
     private static final List<String> MEMBERS = List.of("a", "b", "c", "d", "e");
     private static final List<String> REPLACED = List.of("a", "b", "c", "d", "f");
 
@@ -46,6 +49,7 @@ class QuorumTest {
     private FeedPosition applied = FeedPosition.START;
     private @Nullable String leader;
     private boolean ticksWithQueries = true;
+    private boolean takesStops = true;
     private long noteDelayMillis;
     private int queries;
     private long nowNanos;
@@ -78,7 +82,7 @@ class QuorumTest {
         run(500);
         assertThat(queriesIn(1_500)).isEqualTo(6);
 
-        replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
+        replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(500);
         assertThat(queriesIn(1_500)).isEqualTo(10);
     }
@@ -110,6 +114,44 @@ class QuorumTest {
 
         run(300);
         assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(permitMillis()).isGreaterThan(1_300);
+    }
+
+    @Test
+    void aNarrowStopIsNamedUntilTheBrokerHasIt() {
+        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(EXCHANGE), false, nowNanos);
+        run(700);
+        assertThat(permitMillis()).isBetween(700L, 820L);
+
+        replicas.get("a").settle(hold, new FeedPosition(0, 9), nowNanos);
+        run(2_000);
+        assertThat(poll.stops()).isEqualTo(EXCHANGE);
+        assertThat(permitMillis()).isGreaterThan(1_300);
+
+        applied = new FeedPosition(0, 9);
+        run(200);
+        assertThat(poll.stops()).isEqualTo(Stops.NONE);
+    }
+
+    @Test
+    void aBrokerThatWouldPassOverANarrowStopLosesItsPermit() {
+        takesStops = false;
+        replicas.get("a").hold(EditScope.stopSwitch(EXCHANGE), false, nowNanos);
+        run(1_700);
+        assertThat(permitMillis()).isNotPositive();
+    }
+
+    @Test
+    void aNodeThatDiesAsItSpreadsABulkEditsHoldStopsNoBrokerThatHasTheEdit() {
+        PendingEdit edit = arrive(EditScope.BULK);
+        edit.propose(100, false, nowNanos);
+        applied = new FeedPosition(9, 0);
+        edit.committed(applied);
+        Set<String> told = new HashSet<>();
+        carries = (from, to) -> !from.equals("a") || told.add(to);
+        edit.close(nowNanos);
+        carries = within("b", "c", "d", "e", BROKER);
+        run(2_000);
         assertThat(permitMillis()).isGreaterThan(1_300);
     }
 
@@ -195,7 +237,7 @@ class QuorumTest {
 
     @Test
     void aStopOutlastsRestartsOfAMinority() {
-        PendingHold hold = replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(2_000);
         start("b");
         start("c");
@@ -407,7 +449,7 @@ class QuorumTest {
 
     private PendingHold stopHeldByABareMajority() {
         carries = within("a", "b", "c");
-        PendingHold hold = replicas.get("a").hold(EditScope.STOP_SWITCH, false, nowNanos);
+        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(2_000);
         assertThat(hold.lacksMajority(nowNanos)).isFalse();
         return hold;
@@ -469,7 +511,9 @@ class QuorumTest {
             Message.PermitQuery query = poll.ask(applied, nowNanos);
             if (query != null) {
                 queries++;
-                replicas.keySet().forEach(name -> send(BROKER, name, query));
+                replicas.keySet()
+                        .forEach(name -> send(
+                                BROKER, name, new Message.PermitQuery(0, query.id(), query.applied(), takesStops)));
                 if (ticksWithQueries) {
                     replicas.values().forEach(replica -> replica.tick(nowNanos));
                 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Definition;
@@ -37,6 +38,9 @@ final class Rig implements Wallet.Listener {
     /** Say which messages to or from a broker are lost. */
     Predicate<Hop> lost = hop -> false;
 
+    /** How much longer than usual each of the others takes. */
+    ToIntFunction<Hop> delayMillis = hop -> 0;
+
     /** A monotonic clock may start anywhere. */
     long nowNanos = -9_000 * Terms.NANOS_PER_MILLI;
 
@@ -61,6 +65,9 @@ final class Rig implements Wallet.Listener {
 
     /** For how long the bidder was last allowed to go on at its old price, when it heard a new one. */
     long oldPriceNanos;
+
+    /** One for each slice that is opened or relisted. */
+    int pricesHeard;
 
     private long pricedNanoUsd;
 
@@ -202,6 +209,7 @@ final class Rig implements Wallet.Listener {
 
     @Override
     public void priced(int campaign, long nanoUsd, long oldUntilNanos) {
+        pricesHeard++;
         if (nanoUsd != pricedNanoUsd) {
             pricedNanoUsd = nanoUsd;
             oldPriceNanos = oldUntilNanos - nowNanos;
@@ -264,7 +272,17 @@ final class Rig implements Wallet.Listener {
 
     private void carry(Hop hop, Runnable delivery) {
         if (!lost.test(hop)) {
-            inFlight.add(delivery);
+            deliverAt(ledgerMillis + 10 + delayMillis.applyAsInt(hop), delivery);
         }
+    }
+
+    private void deliverAt(long dueMillis, Runnable delivery) {
+        inFlight.add(() -> {
+            if (ledgerMillis >= dueMillis) {
+                delivery.run();
+            } else {
+                deliverAt(dueMillis, delivery);
+            }
+        });
     }
 }

@@ -9,6 +9,7 @@ import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 
 /**
@@ -20,8 +21,12 @@ public final class HoldPlan {
 
     public static EditScope scopeOf(Command command, CampaignNumbers numbers) {
         return switch (command) {
-            case Command.Switch turn when turn.stopped() -> EditScope.STOP_SWITCH;
-            case Command.CopyTurns copy when copy.turns().stream().anyMatch(Turn::stopped) -> EditScope.STOP_SWITCH;
+            case Command.Switch turn when turn.stopped() -> EditScope.stopSwitch(turn.applyTo(Stops.NONE));
+            case Command.CopyTurns copy
+            when copy.turns().stream().anyMatch(Turn::stopped) ->
+                EditScope.stopSwitch(copy.turns().stream()
+                        .map(turn -> turn.applyTo(Stops.NONE))
+                        .reduce(Stops.NONE, Stops::and));
             case Command.Edit edit
             when edit.writes().size() == 1 ->
                 numbers.scopeOf(edit.writes().getFirst().campaign().id());
@@ -36,7 +41,7 @@ public final class HoldPlan {
     /** Whether it stops anything or lowers a budget, or may do so for all that these books know. */
     public static boolean mayCut(Command command, ShardState state) {
         if (!(command instanceof Command.Edit edit)) {
-            return scopeOf(command, state.campaignNumbers()).equals(EditScope.STOP_SWITCH);
+            return scopeOf(command, state.campaignNumbers()).kind() == EditScope.Kind.STOP_SWITCH;
         }
         return edit.writes().stream().anyMatch(write -> {
             if (write.isRead() || write.basedOnVersion() == CampaignWrite.ABSENT) {

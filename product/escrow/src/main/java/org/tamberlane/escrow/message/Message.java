@@ -344,8 +344,12 @@ public sealed interface Message {
      */
     record BidsSent(int shard, long id, long fromStampMillis, List<BidCount> counts) implements Message {}
 
-    /** Broker to every replica, repeated: asks whether its bidders may go on. */
-    record PermitQuery(int shard, long id, FeedPosition applied) implements Message {}
+    /**
+     * Broker to every replica, repeated: asks whether its bidders may go on.
+     *
+     * @param takesStops the broker obeys {@link PermitVote#stops}. An older one gets a shorter permit in their place
+     */
+    record PermitQuery(int shard, long id, FeedPosition applied, boolean takesStops) implements Message {}
 
     /**
      * A replica's answer.
@@ -356,6 +360,7 @@ public sealed interface Message {
      * @param memberLists the shard's members: one list, or more just after a change
      * @param heldFrom nor for any campaign of this number or higher; {@link Hold#EVERY_CAMPAIGN} holds none
      * @param route what becomes of messages for the leader of {@code term} that are sent to this replica
+     * @param stops the regions and exchanges that they must not bid for
      */
     record PermitVote(
             int shard,
@@ -366,7 +371,8 @@ public sealed interface Message {
             List<List<String>> memberLists,
             long term,
             Route route,
-            int heldFrom)
+            int heldFrom,
+            Stops stops)
             implements Message {
         /** The order is part of the format. */
         public enum Route {
@@ -383,6 +389,7 @@ public sealed interface Message {
      * @param urgent bidding for the campaign is to stop at once
      * @param settledAt how far a broker must have come to have the edit; null until that is committed
      * @param andNewer it holds every campaign of a higher number too
+     * @param only the regions and exchanges that it is about. An older replica takes it to be about all
      */
     record Hold(
             int shard,
@@ -391,7 +398,8 @@ public sealed interface Message {
             int campaign,
             boolean urgent,
             @Nullable FeedPosition settledAt,
-            boolean andNewer)
+            boolean andNewer,
+            Stops only)
             implements Message {
         /** For a bulk edit or the stop switch. */
         public static final int EVERY_CAMPAIGN = Integer.MAX_VALUE;

@@ -1,12 +1,28 @@
 package org.tamberlane.escrow.message;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The stop switch. */
 public record Stops(boolean everything, List<String> regions, List<String> exchanges) {
     public static final Stops NONE = new Stops(false, List.of(), List.of());
+    public static final Stops EVERYTHING = new Stops(true, List.of(), List.of());
 
     public boolean stops(String region, String exchange) {
         return everything || regions.contains(region) || exchanges.contains(exchange);
+    }
+
+    /** All that either of them stops. */
+    public Stops and(Stops other) {
+        return other.equals(NONE)
+                ? this
+                : new Stops(
+                        everything || other.everything,
+                        union(regions, other.regions),
+                        union(exchanges, other.exchanges));
+    }
+
+    private static List<String> union(List<String> some, List<String> others) {
+        return Stream.concat(some.stream(), others.stream()).distinct().toList();
     }
 }

@@ -2,14 +2,15 @@ package org.tamberlane.escrow.quorum;
 
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message.Hold;
+import org.tamberlane.escrow.message.Stops;
 
 /**
  * What an admin's command could stop from bidding, which decides its hold. It is known before the command is read.
  *
  * @param campaign the number that its hold names
+ * @param only the regions and exchanges that it is about
  */
-public record EditScope(Kind kind, int campaign) {
-    public static final EditScope STOP_SWITCH = new EditScope(Kind.STOP_SWITCH, Hold.EVERY_CAMPAIGN);
+public record EditScope(Kind kind, int campaign, Stops only) {
     public static final EditScope NOTHING = new EditScope(Kind.NOTHING, Hold.NO_CAMPAIGN);
     public static final EditScope BULK = new EditScope(Kind.BULK, Hold.EVERY_CAMPAIGN);
     public static final EditScope BULK_CREATION = new EditScope(Kind.BULK_CREATION, Hold.NO_CAMPAIGN);
@@ -25,6 +26,14 @@ public record EditScope(Kind kind, int campaign) {
         BULK,
         /** It is never held. */
         BULK_CREATION
+    }
+
+    private EditScope(Kind kind, int campaign) {
+        this(kind, campaign, Stops.EVERYTHING);
+    }
+
+    public static EditScope stopSwitch(Stops stops) {
+        return new EditScope(Kind.STOP_SWITCH, Hold.EVERY_CAMPAIGN, stops);
     }
 
     public static EditScope campaign(int number) {

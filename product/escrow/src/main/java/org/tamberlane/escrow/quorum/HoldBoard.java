@@ -13,6 +13,7 @@ import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message.Hold;
 import org.tamberlane.escrow.message.Message.PermitQuery;
 import org.tamberlane.escrow.message.Message.PermitVote;
+import org.tamberlane.escrow.message.Stops;
 
 /**
  * The edits that one replica has lately been told of, committed or not, and its votes on brokers' permits. It is kept in
@@ -26,7 +27,7 @@ final class HoldBoard {
     static final long MEMORY_NANOS = Terms.BROKER_PERMIT_MILLIS * Terms.NANOS_PER_MILLI + MARGIN_NANOS;
     /**
      * An edit that is not urgent only keeps permits from growing, for this long. By then a broker has it from the log, or
-     * gives up the campaign to keep the others.
+     * gives up the campaign, region or exchange to keep the others.
      */
     private static final long PATIENCE_NANOS = 800 * Terms.NANOS_PER_MILLI;
 
@@ -75,6 +76,7 @@ final class HoldBoard {
         long permitNanos = PERMIT_NANOS;
         List<Integer> held = new ArrayList<>();
         int heldFrom = Hold.EVERY_CAMPAIGN;
+        Stops stops = Stops.NONE;
         var reached = new Place(Math.min(query.applied().listing(), Long.MAX_VALUE - 1), Long.MAX_VALUE);
         for (Entry entry : entryByPlace.tailMap(reached, false).values()) {
             Hold hold = entry.hold;
@@ -83,9 +85,12 @@ final class HoldBoard {
                 continue;
             }
             long ageNanos = nowNanos - entry.firstNanos;
-            if (hold.campaign() != Hold.EVERY_CAMPAIGN && (hold.urgent() || ageNanos >= PATIENCE_NANOS)) {
+            boolean isDue = hold.urgent() || ageNanos >= PATIENCE_NANOS;
+            if (isDue && hold.campaign() != Hold.EVERY_CAMPAIGN) {
                 held.add(hold.campaign());
                 heldFrom = hold.andNewer() ? Math.min(heldFrom, hold.campaign()) : heldFrom;
+            } else if (isDue && !hold.only().everything() && query.takesStops()) {
+                stops = stops.and(hold.only());
             } else {
                 permitNanos = Math.min(permitNanos, Math.max(0, PERMIT_NANOS - ageNanos));
             }
@@ -100,7 +105,8 @@ final class HoldBoard {
                 memberLists(view, nowNanos),
                 view.term(),
                 route,
-                heldFrom);
+                heldFrom,
+                stops);
     }
 
     /** Every list of members that this replica has had for as far back as the board goes. */

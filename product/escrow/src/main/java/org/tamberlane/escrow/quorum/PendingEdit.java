@@ -109,7 +109,9 @@ public final class PendingEdit {
             endpoint.abandon(hold, nowNanos);
         } else if (phase == Phase.PLANNING) {
             if (scope.equals(EditScope.BULK) && committedAt != null) {
-                hold = newHold(nowNanos);
+                // It must go out settled, or it would stop every campaign for 6 s if this node died in between.
+                hold = endpoint.prepare(scope, false, nowNanos);
+                hold.onProgress(onProgress);
             }
             if (hold != null) {
                 endpoint.settle(

@@ -109,7 +109,8 @@ public final class PendingHold {
                 scope.campaign(),
                 urgent,
                 settledAt,
-                scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN);
+                scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN,
+                scope.only());
     }
 
     /** Says whether that is news. */

@@ -15,6 +15,7 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message.PermitQuery;
 import org.tamberlane.escrow.message.Message.PermitVote;
+import org.tamberlane.escrow.message.Stops;
 
 /**
  * A broker's standing poll of one shard's replicas. Their votes say how long its bidders may bid, and which replica to
@@ -75,7 +76,7 @@ public final class PermitPoll {
         if (askedNanosById.size() > REMEMBERED_QUERIES) {
             askedNanosById.removeFirstLong();
         }
-        return new PermitQuery(shard, nextId++, applied);
+        return new PermitQuery(shard, nextId++, applied, true);
     }
 
     public void hear(String replica, PermitVote vote, long nowNanos) {
@@ -89,7 +90,7 @@ public final class PermitPoll {
     }
 
     /**
-     * Until when a majority lets bidders bid, for all campaigns but those {@link #held}. It may have passed.
+     * Until when a majority lets bidders bid, for all but what is {@link #held} or among the {@link #stops}. It may have passed.
      *
      * @param loggedNanos when the broker sent the newest renewal whose reply it has applied
      */
@@ -125,6 +126,13 @@ public final class PermitPoll {
                 .toList();
     }
 
+    /** The same for regions and exchanges. */
+    public Stops stops() {
+        return ballotByReplica.values().stream()
+                .map(ballot -> ballot.vote.stops())
+                .reduce(Stops.NONE, Stops::and);
+    }
+
     public boolean hears(String replica, long nowNanos) {
         Ballot ballot = ballotByReplica.get(replica);
         return ballot != null && ballot.isFresh(nowNanos);
@@ -146,6 +154,7 @@ public final class PermitPoll {
             if (!ballot.isFresh(nowNanos)
                     || vote.permitNanos() < PERMIT_NANOS
                     || !vote.held().isEmpty()
+                    || !vote.stops().equals(Stops.NONE)
                     || vote.route() == PermitVote.Route.NONE) {
                 return false;
             }

@@ -97,12 +97,18 @@ public final class ReplicaEndpoint {
      * @param urgent bidding for it is to stop at once, and not only within a permit
      */
     public PendingHold hold(EditScope scope, boolean urgent, long nowNanos) {
+        PendingHold pending = prepare(scope, urgent, nowNanos);
+        spread(pending, nowNanos);
+        return pending;
+    }
+
+    /** A hold that no replica has been told of yet. */
+    PendingHold prepare(EditScope scope, boolean urgent, long nowNanos) {
         if (!hasPendingHolds()) {
             attendance.forget();
         }
         var pending = new PendingHold(shard, nextHoldId++, scope, urgent, attendance, nowNanos);
         pendingById.put(pending.id(), pending);
-        spread(pending, nowNanos);
         return pending;
     }
 

@@ -7,6 +7,7 @@ import org.tamberlane.escrow.Terms;
 /** Chooses whom to ask for a lease, and when. Only a broker that is in touch with the ledger answers. */
 final class BrokerSearch {
     private static final long URGENT_NANOS = 80 * Terms.NANOS_PER_MILLI;
+    private static final long LATE_NANOS = 20 * Terms.NANOS_PER_MILLI;
     private static final long LEISURELY_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
 
     /** Long enough for a broker that has just started to get a lease of its own. */
@@ -27,6 +28,7 @@ final class BrokerSearch {
     private long leasesForgottenNanos;
     private boolean asked;
     private int turn;
+    private int urgentAsks;
     private boolean urgent;
 
     BrokerSearch(List<String> brokersBestFirst, long nowNanos) {
@@ -60,9 +62,13 @@ final class BrokerSearch {
         leasesForgottenNanos = nowNanos + remembered + LEASE_MEMORY_NANOS;
     }
 
-    /** The broker to ask now, if any: each other one in turn while in trouble, and otherwise only better ones. */
+    /**
+     * The broker to ask now, if any: each other one in turn while in trouble, and otherwise only better ones.
+     *
+     * @param isLate the permit ends before a far broker could give another. The first round is then quick, so the nearest wins
+     */
     @Nullable
-    String next(@Nullable String current, boolean inTrouble, long nowNanos) {
+    String next(@Nullable String current, boolean inTrouble, boolean isLate, long nowNanos) {
         if (!asked) {
             asked = true;
             onlyBestUntilNanos = nowNanos + RETURN_NANOS;
@@ -70,10 +76,15 @@ final class BrokerSearch {
         if (inTrouble != urgent) {
             urgent = inTrouble;
             turn = 0;
+            urgentAsks = 0;
         }
         int candidates = urgent || current == null ? brokers.size() : brokers.indexOf(current);
-        if (candidates == 0 || nowNanos - askedNanos < (urgent ? URGENT_NANOS * patience(nowNanos) : LEISURELY_NANOS)) {
+        long urgentNanos = isLate && urgentAsks < brokers.size() - 1 ? LATE_NANOS : URGENT_NANOS;
+        if (candidates == 0 || nowNanos - askedNanos < (urgent ? urgentNanos * patience(nowNanos) : LEISURELY_NANOS)) {
             return null;
+        }
+        if (brokers.get(turn % candidates).equals(current)) {
+            turn++;
         }
         turn = nowNanos - onlyBestUntilNanos < 0 ? 0 : turn % candidates;
         String broker = brokers.get(turn++);
@@ -81,6 +92,7 @@ final class BrokerSearch {
             return null;
         }
         askedNanos = nowNanos;
+        urgentAsks++;
         return broker;
     }
 

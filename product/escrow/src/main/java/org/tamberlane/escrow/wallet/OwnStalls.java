@@ -19,7 +19,8 @@ final class OwnStalls {
         tickedNanos = nowNanos;
     }
 
-    void tick(long nowNanos) {
+    /** Says whether this tick ends a stall. */
+    boolean tick(long nowNanos) {
         long lateNanos = nowNanos - tickedNanos - USUAL_GAP_NANOS;
         tickedNanos = nowNanos;
         if (lateNanos > 0) {
@@ -28,6 +29,7 @@ final class OwnStalls {
             }
             stalls.add(new Stall(nowNanos, lateNanos));
         }
+        return lateNanos > 0;
     }
 
     long nanosSince(long startNanos) {

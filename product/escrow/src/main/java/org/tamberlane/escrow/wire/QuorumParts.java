@@ -7,6 +7,7 @@ import org.tamberlane.escrow.message.Message.HoldNoted;
 import org.tamberlane.escrow.message.Message.PermitQuery;
 import org.tamberlane.escrow.message.Message.PermitVote;
 import org.tamberlane.escrow.message.PermitTerms;
+import org.tamberlane.escrow.message.Stops;
 
 /** The layouts of the messages that give permits without a leader. */
 public final class QuorumParts {
@@ -32,17 +33,20 @@ public final class QuorumParts {
     }
 
     static WireWriter write(WireWriter out, PermitQuery query) {
-        return out.number(query.id()).record(query.applied(), QuorumParts::writePosition);
+        return out.number(query.id())
+                .record(query.applied(), QuorumParts::writePosition)
+                .flag(query.takesStops());
     }
 
     static PermitQuery readQuery(WireReader in, int shard) {
-        return new PermitQuery(shard, in.number(), in.record(QuorumParts::readPosition));
+        return new PermitQuery(shard, in.number(), in.record(QuorumParts::readPosition), in.more() && in.flag());
     }
 
     static WireWriter write(WireWriter out, PermitVote vote) {
         out.number(vote.query()).number(vote.permitNanos()).number(vote.coveredNanos());
         writeMemberLists(out.list(vote.held(), (item, campaign) -> item.number(campaign)), vote.memberLists());
-        return out.number(vote.term()).choice(vote.route()).number(vote.heldFrom());
+        out.number(vote.term()).choice(vote.route()).number(vote.heldFrom());
+        return out.record(vote.stops(), Parts::writeStops);
     }
 
     static PermitVote readVote(WireReader in, int shard) {
@@ -55,12 +59,14 @@ public final class QuorumParts {
                 readMemberLists(in),
                 in.amount(),
                 in.choice(ROUTES),
-                in.index());
+                in.index(),
+                in.more() ? in.record(Parts::readStops) : Stops.NONE);
     }
 
     static WireWriter write(WireWriter out, Hold hold) {
         out.number(hold.id()).number(hold.sentNanos()).number(hold.campaign()).flag(hold.urgent());
-        return out.optional(hold.settledAt(), QuorumParts::writePosition).flag(hold.andNewer());
+        out.optional(hold.settledAt(), QuorumParts::writePosition).flag(hold.andNewer());
+        return out.record(hold.only(), Parts::writeStops);
     }
 
     static Hold readHold(WireReader in, int shard) {
@@ -71,7 +77,8 @@ public final class QuorumParts {
                 in.index(),
                 in.flag(),
                 in.optional(QuorumParts::readPosition),
-                in.flag());
+                in.flag(),
+                in.more() ? in.record(Parts::readStops) : Stops.EVERYTHING);
     }
 
     static WireWriter write(WireWriter out, HoldNoted note) {
