@@ -149,21 +149,68 @@ class LargeBidsTest {
 
     /** Its plan has $2 for those 10 s, and its lead and a rush may add $4. */
     @Test
-    void savingsThatHaveReachedABidderStillPayForARush() {
-        var line = new Line("", 100, 5_000, 0);
+    void savingsThatHaveReachedABidderPayForNoRush() {
+        Line line = saveUpAtABidder(600);
+        assertThat(rushNanoUsd(line, 1)).isLessThan(6 * DOLLAR);
+
+        long before = line.spendNanoUsd;
+        market.offer(line, market.world.bidders().getFirst(), 300);
+        market.run(5_000);
+        assertThat(line.spendNanoUsd - before).isGreaterThanOrEqualTo(15 * DOLLAR);
+    }
+
+    /** The shorter flight runs short of other money, and the longer one forgets the large impression. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 750})
+    void savingsThatABidderGivesUpAreSpreadOverTheTimeLeft(int flightSeconds) {
+        Line line = saveUpAtABidder(flightSeconds);
+        for (int second = 110; second < flightSeconds; second += 10) {
+            assertThat(rushNanoUsd(line, 1)).as("after %d s", second).isLessThan(6 * DOLLAR);
+        }
+        assertThat(line.spendNanoUsd).isEqualTo(line.budgetNanoUsd);
+    }
+
+    @Test
+    void savingsStillPayForARushOfSmallerMultiples() {
+        long spent = rushNanoUsd(saveUpAtABidder(600), 2);
+        assertThat(spent).isLessThan((6 + 15) * DOLLAR);
+        assertThatThrownBy(() -> assertThat(spent).isLessThan(6 * DOLLAR), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20, 500})
+    void largeImpressionsCostAnUnpacedCampaignNoOrdinaryBid(int perSecond) {
+        Line line = start(new Line("", 2_000, 200, 0));
+        line.matchesPerSecond = perSecond;
+        market.run(5_000);
+        long missedBefore = line.matches - line.bids;
+        for (int second = 0; second < 60; second++) {
+            market.offer(line, market.world.bidders().getFirst(), 5_000);
+            market.run(1_000);
+        }
+        assertThat(line.matches - line.bids - missedBefore).isLessThanOrEqualTo(1);
+    }
+
+    /** An even campaign misses a $15 impression, and then has no match for 110 s. */
+    private Line saveUpAtABidder(int flightSeconds) {
+        var line = new Line("", flightSeconds / 6, 5_000, 0);
         line.pacing = Campaign.Pacing.EVEN;
-        line.end = Instant.ofEpochMilli(market.world.wallMillis()).plusSeconds(600);
+        line.end = Instant.ofEpochMilli(market.world.wallMillis()).plusSeconds(flightSeconds);
         start(line);
-        BidderNode bidder = market.world.bidders().getFirst();
-        market.offer(line, bidder, 300);
+        market.offer(line, market.world.bidders().getFirst(), 300);
         market.run(110_000);
-        for (int step = 0; step < 1_000; step++) {
-            market.offer(line, bidder, 1);
+        return line;
+    }
+
+    /** What 10 s of requests at that bidder cost. */
+    private long rushNanoUsd(Line line, int impressions) {
+        long before = line.spendNanoUsd;
+        for (int step = 0; step < 10_000 / Market.STEP_MILLIS; step++) {
+            market.offer(line, market.world.bidders().getFirst(), impressions);
             market.run(Market.STEP_MILLIS);
         }
-        assertThat(line.spendNanoUsd).isLessThan((6 + 15) * DOLLAR);
-        assertThatThrownBy(() -> assertThat(line.spendNanoUsd).isLessThan(6 * DOLLAR), "expected to fail")
-                .isInstanceOf(AssertionError.class);
+        return line.spendNanoUsd - before;
     }
 
     private Line start(Line line) {

@@ -63,6 +63,8 @@ final class Throttle {
     /** The part of the plan that is only leased so far. */
     private final double unspent;
 
+    private final double leasedAtMark;
+
     /**
      * @param last the day's latest mark
      * @param delaySeconds for the new one
@@ -98,6 +100,7 @@ final class Throttle {
         atHalfSpeed =
                 Math.min((double) planned, opening + goneShare * ((double) spent + plan.goalNanoUsd() - opening) / 2);
         unspent = (double) (planned - spent);
+        leasedAtMark = (double) money.leased();
         isLong = openMillis >= LONG_PLAN_MILLIS;
     }
 
@@ -111,7 +114,14 @@ final class Throttle {
         boolean hasBegun = mark.firstBidMillis() == 0 && money.used() > 0;
         return !covers(now)
                 || hasBegun
+                || hasMoneyBack(money)
                 || (double) (money.owed() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
+    }
+
+    /** Much of what the plan counted as used has come back, as savings do. It would all be let out again at once. */
+    private boolean hasMoneyBack(DayMoney money) {
+        return (double) money.leased() < leasedAtMark - 2 * lead
+                && used(mark, money, WinRates.of(money, mark)) < (double) mark.plannedNanoUsd() - 2 * lead;
     }
 
     /**

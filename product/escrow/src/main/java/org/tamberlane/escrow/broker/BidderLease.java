@@ -5,6 +5,7 @@ import static org.tamberlane.escrow.lease.Totals.RETURNED;
 import static org.tamberlane.escrow.lease.Totals.USED;
 import static org.tamberlane.escrow.lease.Totals.WANTED;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
@@ -48,6 +49,10 @@ final class BidderLease {
     private final RowSet otherWants = new RowSet();
     private final RowSet largeRows = new RowSet();
     private final Int2ObjectOpenHashMap<LargeWant> largeWants = new Int2ObjectOpenHashMap<>();
+
+    /** By row, the most of its unspent money that can have been lent whole. */
+    private final Int2LongOpenHashMap lentWhole = new Int2LongOpenHashMap();
+
     private final Unacknowledged grants = new Unacknowledged();
     private long sequence;
     private long renewedNanos;
@@ -148,6 +153,7 @@ final class BidderLease {
     /** A pool has settled, and its row is free. */
     void forget(int row) {
         rows.clear(row);
+        lentWhole.remove(row);
         urgentWants.remove(row);
         otherWants.remove(row);
         setLargeWant(row, LargeWant.NONE);
@@ -179,7 +185,7 @@ final class BidderLease {
         account.add(USED, used);
         account.add(RETURNED, returned);
         account.set(WANTED, report.wantedNanoUsd() + (pool.row < standingRows ? pool.standingNanoUsd() : 0));
-        pool.takeBack(returned);
+        takeBack(pool, returned, account.unspentNanoUsd());
         setLargeWant(pool.row, report.large());
         if (used > 0) {
             pool.hearDelay(report.delaySeconds());
@@ -188,6 +194,17 @@ final class BidderLease {
         startWaiting(pool, account, report.urgent());
         grant(pool, account, report.urgent());
         return true;
+    }
+
+    private void takeBack(Pool pool, long returnedNanoUsd, long leftNanoUsd) {
+        long whole = lentWhole.isEmpty() ? 0 : lentWhole.remove(pool.row);
+        // Savings leave in one piece, so a smaller return is of other money.
+        long savings = returnedNanoUsd > whole / 2 ? Math.min(returnedNanoUsd, whole) : 0;
+        pool.takeBack(returnedNanoUsd, savings);
+        long wholeLeft = Math.min(whole - savings, leftNanoUsd);
+        if (wholeLeft > 0) {
+            lentWhole.put(pool.row, wholeLeft);
+        }
     }
 
     private void wantMoreStanding() {
@@ -217,7 +234,9 @@ final class BidderLease {
         int row = largeRows.nextAlsoIn(lenders, 0);
         for (; row != RowSet.NONE && grants.size() < Reply.MOST_GRANTS; row = largeRows.nextAlsoIn(lenders, row + 1)) {
             Pool pool = pools.accounts.at(row);
-            deposit(pool, account(row), pool.lendWhole(largeWant(row)), urgentWants.contains(row));
+            long whole = pool.lendWhole(largeWant(row));
+            lentWhole.addTo(row, whole);
+            deposit(pool, account(row), whole, urgentWants.contains(row));
         }
     }
 
@@ -256,7 +275,7 @@ final class BidderLease {
                 if (restIsUsed && rest > 0) {
                     pools.forfeit(pool, rest, newestStampMillis, nowNanos);
                 } else {
-                    pool.takeBack(rest);
+                    takeBack(pool, rest, 0);
                 }
                 pools.changed(pool);
             }

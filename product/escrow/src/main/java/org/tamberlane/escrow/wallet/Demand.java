@@ -125,23 +125,25 @@ final class Demand {
                 asksWhole ? Long.MAX_VALUE : LARGEST_SAVED_BIDS * bid);
         boolean savesUp = !asksWhole && large.largestNanoUsd() <= LARGEST_SAVED_BIDS * bid;
         long forLarge = savesUp ? large.largestNanoUsd() : large.keptNanoUsd();
-        long inUse = Math.max(bid, forLarge) + flowNanoUsd();
         long standing = Math.max(slice.standingBids(), get(PAGE_BIDS)) * bid;
+        // The amounts from here on leave the savings out.
+        long saved = asksWhole ? setAside(standing + flowNanoUsd()) : 0;
+        long inUse = Math.max(bid, forLarge - saved) + flowNanoUsd();
         long target = inUse + standing - bid;
         long most = target + inUse;
         if (holdsScarceMoney() && nowNanos - get(QUIET_SINCE) > LEAST_IDLE_NANOS + IDLE_GAPS * get(USUAL_GAP)) {
             slice.giveBack(slice.unspentNanoUsd() - large.keptNanoUsd());
             slice.countMisses(missesToCount());
             set(MATCHED, 0);
-        } else if (slice.unspentNanoUsd() > most) {
-            slice.giveBack(slice.unspentNanoUsd() - target);
-            slice.wantUnspent(target);
+        } else if (slice.unspentNanoUsd() - saved > most) {
+            slice.giveBack(slice.unspentNanoUsd() - saved - target);
+            slice.wantUnspent(saved + target);
         }
-        long expected = slice.unspentNanoUsd() + slice.unmetNanoUsd();
+        long expected = slice.unspentNanoUsd() - saved + slice.unmetNanoUsd();
         // A dry slice tells its broker of rising demand, however small that is beside the standing bids.
         long tolerance = (slice.availableNanoUsd() < bid ? inUse : target) / 4;
         if (expected < Math.max(target - tolerance, Math.min(standing, MOST_PAGE_BIDS * bid)) || expected > most) {
-            slice.wantUnspent(target);
+            slice.wantUnspent(saved + target);
         }
         if (slice.unmetNanoUsd() > 0) {
             // One match says little of where the next will be, so it is no reason to call money back from elsewhere.
@@ -152,7 +154,8 @@ final class Demand {
         if (asksWhole && large.isDueToCount() && !slice.isCountingMisses()) {
             slice.countMisses(1);
         }
-        return slice.wantLarge(asksWhole ? large.want(flowNanoUsd()) : LargeWant.NONE);
+        long staysOrdinary = slice.is(SCARCE) ? 0 : Math.min(standing, slice.availableNanoUsd());
+        return slice.wantLarge(asksWhole ? large.want(flowNanoUsd() + staysOrdinary) : LargeWant.NONE);
     }
 
     /** Whether time alone could change what the slice should hold. */
@@ -160,6 +163,22 @@ final class Demand {
         return holdsScarceMoney()
                 || large.largestNanoUsd() > 0
                 || slice.unspentNanoUsd() + slice.unmetNanoUsd() > slice.standingNanoUsd() + slice.get(BID);
+    }
+
+    /**
+     * Keeps the price of a large impression from ordinary bids, or a rush would spend what a paced campaign has saved up.
+     * They come first only once the budget itself runs short. Returns the savings.
+     */
+    private long setAside(long ordinaryNanoUsd) {
+        if (large.largestNanoUsd() == 0) {
+            slice.giveBackSavings();
+        } else if (slice.is(SCARCE)) {
+            slice.releaseSavings();
+        } else {
+            slice.save(
+                    Math.min(large.keptNanoUsd() - slice.savedNanoUsd(), slice.availableNanoUsd() - ordinaryNanoUsd));
+        }
+        return slice.savedNanoUsd();
     }
 
     /** @param onlyOrdinary a large miss must draw no pieces of money, which would be stranded here */
@@ -179,7 +198,7 @@ final class Demand {
             set(USUAL_GAP, get(USUAL_GAP) == 0 ? gap : (get(USUAL_GAP) + gap) / 2);
             set(QUIET_SINCE, nowNanos);
             set(MATCHED, 1);
-            boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses();
+            boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses() && slice.savedNanoUsd() == 0;
             RecentUse.add(page, start + RECENT, lostCount ? UNCOUNTED_FACTOR * seen : seen, nowNanos);
         }
         if (misses > 0 && get(UNPAID_UNTIL) == 0) {

@@ -32,7 +32,10 @@ final class Slice extends HeldAccount {
 
     private static final int MISSES_COLLECTED = LARGEST_MISS + 1;
 
-    static final int SLICE_WIDTH = MISSES_COLLECTED + 1;
+    /** Money apart from {@link #AVAILABLE}, which only a bid above the ordinary one may take. Changed atomically. */
+    static final int SAVED = MISSES_COLLECTED + 1;
+
+    static final int SLICE_WIDTH = SAVED + 1;
 
     /** More than any standing money, so that a broker which has not heard of the recall grants nothing either. */
     private static final long REFUSAL_NANO_USD = 1_000_000_000_000_000_000L;
@@ -42,10 +45,23 @@ final class Slice extends HeldAccount {
     }
 
     static FundingState fundingState(long[] page, int start) {
-        if ((long) ATOMIC.getVolatile(page, start + AVAILABLE) >= page[start + BID]) {
+        long available = (long) ATOMIC.getVolatile(page, start + AVAILABLE);
+        if (available >= page[start + BID]
+                || available + (long) ATOMIC.getVolatile(page, start + SAVED) > page[start + BID]) {
             return FundingState.FUNDED;
         }
         return page[start + MISSES_TO_COUNT] > page[start + MISSES] ? FundingState.COUNTING_MISSES : FundingState.NONE;
+    }
+
+    /** Takes up to so much from a column that threads share, and returns how much that was. */
+    static long take(long[] page, int at, long mostNanoUsd) {
+        for (long there; mostNanoUsd > 0 && (there = (long) ATOMIC.getVolatile(page, at)) > 0; ) {
+            long taken = Math.min(mostNanoUsd, there);
+            if (ATOMIC.compareAndSet(page, at, there, there - taken)) {
+                return taken;
+            }
+        }
+        return 0;
     }
 
     FundingState fundingState() {
@@ -54,6 +70,23 @@ final class Slice extends HeldAccount {
 
     long availableNanoUsd() {
         return (long) ATOMIC.getVolatile(page, start + AVAILABLE);
+    }
+
+    long savedNanoUsd() {
+        return (long) ATOMIC.getVolatile(page, start + SAVED);
+    }
+
+    /** Sets aside as much of this as is available. */
+    void save(long nanoUsd) {
+        var _ = (long) ATOMIC.getAndAdd(page, start + SAVED, take(page, start + AVAILABLE, nanoUsd));
+    }
+
+    void releaseSavings() {
+        deposit(take(page, start + SAVED, Long.MAX_VALUE));
+    }
+
+    void giveBackSavings() {
+        add(RETURNED, take(page, start + SAVED, Long.MAX_VALUE));
     }
 
     boolean isCountingMisses() {
@@ -90,15 +123,9 @@ final class Slice extends HeldAccount {
         var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, nanoUsd);
     }
 
-    /** Returns to the broker as much of this as no thread has reserved. */
+    /** Returns to the broker as much of this as is neither reserved nor saved. */
     void giveBack(long nanoUsd) {
-        for (long available = availableNanoUsd(); available > 0 && nanoUsd > 0; available = availableNanoUsd()) {
-            long taken = Math.min(nanoUsd, available);
-            if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - taken)) {
-                add(RETURNED, taken);
-                return;
-            }
-        }
+        add(RETURNED, take(page, start + AVAILABLE, nanoUsd));
     }
 
     @Override

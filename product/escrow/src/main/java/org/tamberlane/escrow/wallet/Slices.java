@@ -11,6 +11,7 @@ import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
 import static org.tamberlane.escrow.wallet.Slice.LEAST_MISS;
 import static org.tamberlane.escrow.wallet.Slice.MISSES;
 import static org.tamberlane.escrow.wallet.Slice.REVISION;
+import static org.tamberlane.escrow.wallet.Slice.SAVED;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
@@ -48,6 +49,9 @@ final class Slices {
         }
         long[] page = rows.page(row);
         int start = rows.start(row);
+        if (nanoUsd > page[start + BID]) {
+            drawSavings(page, start, nanoUsd);
+        }
         for (long available; (available = (long) ATOMIC.getVolatile(page, start + AVAILABLE)) >= nanoUsd; ) {
             if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - nanoUsd)) {
                 // Until now the row could have settled and gone to another campaign. With money out, it can't.
@@ -102,6 +106,14 @@ final class Slices {
                     action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
                 }
             }
+        }
+    }
+
+    /** Only if the bid can then be paid, since ordinary bids could take what it left. */
+    private static void drawSavings(long[] page, int start, long nanoUsd) {
+        long saved = (long) ATOMIC.getVolatile(page, start + SAVED);
+        if (saved > 0 && saved + (long) ATOMIC.getVolatile(page, start + AVAILABLE) >= nanoUsd) {
+            var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, Slice.take(page, start + SAVED, nanoUsd));
         }
     }
 
