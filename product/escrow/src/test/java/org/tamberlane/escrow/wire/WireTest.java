@@ -126,6 +126,26 @@ class WireTest {
     }
 
     @Test
+    void anOlderNodesHoldIsAboutEverythingAndItsQueryTakesNoStops() {
+        var out = new WireWriter().header(Format.RECORDS);
+        out.record(
+                0,
+                (hold, _) -> hold.number(1)
+                        .number(2)
+                        .number(Message.Hold.EVERY_CAMPAIGN)
+                        .flag(false)
+                        .flag(false)
+                        .flag(false));
+        out.record(0, (query, _) -> query.number(1).record(FeedPosition.START, QuorumParts::writePosition));
+        var in = new WireReader(out.toBytes());
+        in.header("test");
+
+        assertThat(in.record(hold -> QuorumParts.readHold(hold, 0)).only()).isEqualTo(Stops.EVERYTHING);
+        assertThat(in.record(query -> QuorumParts.readQuery(query, 0)).takesStops())
+                .isFalse();
+    }
+
+    @Test
     void anotherVersionIsRefusedByName() {
         assertThatThrownBy(() -> Wire.decode(new byte[] {99, 0, 9, 1})).hasMessageContaining("message format 99");
     }
