@@ -38,12 +38,41 @@ If that one could fetch no money, as in an election, the bidder gave up a full l
 
 **Cost.** The bidder holds two leases for as long as the filling takes.
 
+## That cost was a gap in bidding
+
+**Found by** an independent tester, a model, which paused a bidder for 1 s as its broker froze (`lease_own_stall_delays_move`). The gap was 0.5 s, where the last release had 0.2 s.
+
+**Cause.** The bidder woke with 0.1 s of its permit, and gave its broker 0.3 s to answer. A lease from another region takes two more round trips.
+
+**Fix.** A stall excuses a low permit only until a reply is overdue: two ticks without a stall, and half as long again as this lease's replies usually take. That time includes the thread's own delays, so a starved bidder waits longer.
+Asking another broker is cheap and opening its lease is not, so a bidder now ignores the offer if its own broker has answered meanwhile. And with under 0.3 s of permit it asks the others 20 ms apart, not 80, for one round.
+
+| Tried | Gaps in five rounds, s |
+|---|---|
+| Before | 0.48 to 0.52 |
+| Overdue after 30 ms and twice the usual time | 0.08 to 0.28 |
+| The shorter wait, and needless offers ignored | 0 to 0.28 |
+| And the quick round | 0.08 to 0.20 |
+
+We first took the rest of the gap for a wait for money. A trace showed two trips to the furthest region, which was first in that bidder's order. Counting the tick that ends a stall brought the blame back, and the earlier test caught it.
+
+**Tests.** `LeasingTest.aBidderThatWakesToAFrozenBrokerSoonAsksAnother` failed first. Three tests beside it guard against needless leases, and `BrokerSearchTest` has the quick round.
+
+**Cost.** A broker may keep an empty lease for 10 s. A bidder that took the nearest broker may move once more, to one that it prefers. We did not repeat the run with 150 bidders.
+
+## A draining broker with slow peers
+
+**Cause.** A bidder gives up a new lease whose permit runs low, since its broker seems to have lost the ledger. But a first permit has aged by two replies when the second comes. With replies of 0.4 s the bidder gave up one lease after another, until its own broker's 4 s were over.
+
+**Fix.** The rule allows for the time by which that lease's replies are slower than a trip to another region. A broker that is silent for 1 s is given up as before.
+
+**Test.** `LeasingTest.aDrainingBrokerWhosePeerIsSlowLeavesNoGap` failed first, at 0.4 and 0.6 s. We showed this only on virtual time.
+
 ## Still open
 
-- **That cost can be a gap in bidding.** An independent tester, a model, paused a bidder for 1 s as its broker froze (`lease_own_stall_delays_move`). The gap was about 0.5 s, where the last release had 0.2 s.
-  We kept the fix, since the loop that it ends needs no fault and lasts. A shorter wait after a stall might close the gap, but could bring the loop back, and we have not tried it.
 - **Permits after the kill are no better.** Each bidder now opens one lease, but 71 of them do that at once on six processors, and their threads stood still for up to 1.6 s, which is longer than a permit.
   A bidder with a processor to itself has about a second for those 35 ms. We did not measure one with ten times the campaigns. The cure is a lease that opens without a walk over every campaign.
+  `LeasingTest.aStarvedBidderStillLosesItsPermitWhileItOpensALease` is expected to fail.
 - **A move back to a broker that is slow** still gives up leases whose permits run low, up to 235 in one run, until patience has grown. The bidders kept their old leases meanwhile.
 - **The gaps of 0.3 to 0.5 s at full size.** Either cause above could make one, but those runs' events are lost.
 - **The cut of 2.3 s.** We ran `bench --scenario failover` once with the fixes, at 11,000 requests a second, on six processors so overloaded that a tenth of the answers was late. The worst of five cuts took 0.72 s, and the worst gap 0.10 s.

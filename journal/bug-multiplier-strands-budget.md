@@ -57,7 +57,18 @@ The tester left two leads unconfirmed. Multipliers may make the share of slow wi
 Another tester, also a model, showed with `money_kept_price_strands_budget` that $30 of a $50 budget waited at one bidder for a size that had come once, for as long as $60 requests went on. One timer served both prices, and each miss of the larger renewed it.
 A price below the largest now goes by the time since the slice covered it. `LargeBidsTest.soItDoesThoughRequestsThatItCannotAffordGoOn` failed first. A demand row grows by 8 bytes, and a smaller size that is dropped in this way misses one request before it is funded again.
 
-## Still open: a rush takes savings that have reached a bidder
+## A rush took savings that had reached a bidder
 
 The same tester confirmed the other lead with `money_rush_takes_savings`. After one missed $15 request and 110 s of quiet, 10 s of ordinary requests cost $17 of $100, where the plan has $2. The savings are apart only at the ledger, and once granted they are in the slice's one column of money.
-The campaign stays behind the straight line from its start. To keep ordinary bids off that money, a slice must know that its campaign is paced, since for any other they come first. That was not tried. `LargeBidsTest.savingsThatHaveReachedABidderStillPayForARush` is expected to fail.
+
+**Fix.** A slice moves a kept price to a column of its own, which only a bid above the ordinary one can take. We had thought that it must know whether its campaign is paced. It need not: any other campaign refills its ordinary money from the broker, and when the budget runs short the listing says scarce, which releases the savings.
+
+**What we got wrong.** That alone passed the test, and only put the rush off. Tracing whole flights showed $17.60 in 10 s when the bidder forgot the price after ten minutes. The broker lent what came back to the requests that were waiting, and the pacer's piece of the plan still counted it as used and let it out again.
+Now a broker passes money that it lent whole straight back to the ledger, and the pacer starts a new piece when over two leads have come back. The worst 10 s of those flights cost about $4, where the plan has $2.
+Standing bids had also counted towards the price, so a rush left the savings just short of it. The want is now on top of them.
+
+**Tests.** `LargeBidsTest.savingsThatHaveReachedABidderPayForNoRush`, which had been expected to fail, and `savingsThatABidderGivesUpAreSpreadOverTheTimeLeft`.
+
+**Cost.** A slice grows by 8 bytes. While it has savings it matches every request, though it may have no money for ordinary ones. In an election, ordinary bids can't draw on a kept price.
+
+**Still open.** A rush of smaller impressions that also count as several takes the savings, and `savingsStillPayForARushOfSmallerMultiples` is expected to fail. To keep those off, a slice would have to save for each size apart, or a paced campaign would bid on no smaller screen while it kept the price of a larger one.
