@@ -102,6 +102,29 @@ class BalancerClocksTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 5_000, 50_000})
+    void nginxDatesARequestByItsFirstByteAndNotByABlankLineBeforeIt(int length) throws Exception {
+        String request = "POST /bid/a?next HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s\r\n"
+                .formatted(length, "x".repeat(length));
+        try (Balancer balancer = start("nginx");
+                Socket exchange = balancer.connect()) {
+            exchange.setTcpNoDelay(true);
+            send(exchange, request);
+            head(exchange);
+            TestCluster.await("a date after the gap", PATIENCE, () -> {
+                Thread.sleep(SLOW_MILLIS);
+                long began = System.currentTimeMillis();
+                send(exchange, request.substring(0, 2));
+                Thread.sleep(SLOW_MILLIS);
+                send(exchange, request.substring(2));
+                assertThat(head(exchange)).startsWith("HTTP/1.1 204");
+                long stamp = standIn.stamps.getOrDefault("next", 0L);
+                return Math.abs(stamp - began) < SLOW_MILLIS / 2;
+            });
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"haproxy", "nginx"})
     void timeInTheAcceptQueueCounts(String program) throws Exception {
         List<Socket> crowd = new ArrayList<>();
