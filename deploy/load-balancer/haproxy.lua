@@ -93,7 +93,8 @@ end)
 -- notes each request line, and strikes it off when its answer passes. Those that remain at the end are sent again.
 -- A notice is all in its URL, and is safe to repeat.
 
-local HTTP_SIDE = os.getenv("TAMBERLANE_INSIDE") .. "/http"
+local HTTP_SIDE = os.getenv("TAMBERLANE_INSIDE") .. ".http"
+local GROUPS = { "notices", "notices_elsewhere", "notices_to_spool", "notices_to_memory" }
 local LONGEST_LINE = 65536
 local NEARLY_FULL_BYTES = 64000
 local LONGEST_NOTICE = 16384
@@ -147,7 +148,13 @@ end
 function Relay:note_request(line)
     -- After a body, a request starts in mid-line.
     local target = line:match("%u (%S+) HTTP/1%.%d\r?$")
-    if target and self.bytes < MOST_NOTED_BYTES then
+    if target then
+        self:note_target(target)
+    end
+end
+
+function Relay:note_target(target)
+    if self.bytes < MOST_NOTED_BYTES then
         self.asked = self.asked + 1
         self.targets[self.asked] = target
         self.bytes = self.bytes + size_of(target)
@@ -263,12 +270,12 @@ function Relay:leave_to_couriers()
         self.bytes = self.bytes + size_of(self.last_failed)
     end
     if waiting_bytes < MOST_WAITING_BYTES and self:next_notice() then
-        self.unfinished, self.failures = {}, 0
+        self.unfinished, self.failures, self.has_couriers = {}, 0, true
         enqueue(self)
     end
 end
 
-function Relay:end_analyze(txn, channel)
+function Relay:end_channel(txn, channel)
     if not channel:is_resp() then
         -- What came together with a reset has not been passed on.
         self:note_unsent(txn)
@@ -279,10 +286,30 @@ function Relay:end_analyze(txn, channel)
     end
 end
 
+-- A stopping HAProxy exits once it has no connection. A busy courier has one, but those that sleep don't, so the
+-- relay stays until they have done.
+function Relay:end_analyze(txn, channel)
+    if self.open_channels > 0 then
+        self:end_channel(txn, channel)
+    end
+    if self.has_couriers and core.get_info().Stopping == 1 then
+        filter.wake_time(100)
+        return filter.WAIT
+    end
+    return filter.CONTINUE
+end
+
 core.register_action("send_later", { "tcp-req" }, function(txn)
     local relay = Relay:new()
     relay:note_unsent(txn)
     relay:leave_to_couriers()
+end)
+
+core.register_converters("send_again", function(target)
+    local relay = Relay:new()
+    relay:note_target(target)
+    relay:leave_to_couriers()
+    return target
 end)
 
 core.register_filter("relay", Relay, function(class)
@@ -290,14 +317,29 @@ core.register_filter("relay", Relay, function(class)
 end)
 
 -- HAProxy 2.6 spins, and then aborts, if a Lua socket holds an answer that nobody reads. So a task has only one socket.
-local function is_answered(target)
+local function is_answered_by(address, target, patience_s)
     local socket = core.tcp()
-    socket:settimeout(60)
-    local answer = socket:connect(HTTP_SIDE)
+    socket:settimeout(patience_s)
+    local answer = socket:connect(address)
         and socket:send("GET " .. target .. " HTTP/1.1\r\nHost: balancer\r\nConnection: close\r\n\r\n")
         and socket:receive(1)
     socket:close()
     return answer
+end
+
+-- A soft stop closes the HTTP side, and the notice then goes straight to a bidder.
+local function is_answered(target)
+    if is_answered_by(HTTP_SIDE, target, 60) then
+        return true
+    end
+    for _, group in ipairs(GROUPS) do
+        for _, server in pairs(core.backends[group].servers) do
+            local state = server:get_stats()
+            if state.bck == 0 and state.status:find("^UP") and is_answered_by(server:get_addr(), target, 10) then
+                return true
+            end
+        end
+    end
 end
 
 -- Senders take turns, with one notice each, so one that left many behind takes no more than if it had stayed.
@@ -316,6 +358,8 @@ for courier = 1, COURIERS do
             end
             if relay.failures < MOST_FAILURES and relay:next_notice() then
                 enqueue(relay)
+            else
+                relay.has_couriers = false
             end
         end
     end)

@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -43,11 +44,13 @@ final class Balancer implements AutoCloseable {
 
     private final String name;
     private final int port;
+    private final Path dir;
     private final Process process;
 
     private Balancer(String name, int port, Path dir, ProcessBuilder command) throws Exception {
         this.name = name;
         this.port = port;
+        this.dir = dir;
         this.process = command.redirectErrorStream(true)
                 .redirectOutput(dir.resolve(name + ".log").toFile())
                 .start();
@@ -86,7 +89,6 @@ final class Balancer implements AutoCloseable {
         String tls = front == Front.PLAIN ? "" : " ssl crt " + dir.resolve("region.pem");
         String text = addressed("haproxy.cfg", bidders)
                 .replace("bind :8080", "bind 127.0.0.1:" + port + tls)
-                .replace("${.FILE}", "tamberlane-" + port)
                 .replace("deploy/load-balancer", SHIPPED.toString())
                 .replace("/etc/haproxy", SHIPPED.toString());
         Path file = Files.writeString(dir.resolve("haproxy.cfg"), fault.apply(text));
@@ -154,6 +156,18 @@ final class Balancer implements AutoCloseable {
     void stopSoftly() throws Exception {
         signal("USR1");
         TestCluster.await(name + " to stop listening", Duration.ofSeconds(20), () -> !isListening(port));
+    }
+
+    /** Starts the HAProxy that is to take over from this one, by {@code -sf}, with these lines added to its file. */
+    Balancer successor(String lines) throws Exception {
+        Path file = Files.writeString(dir.resolve("haproxy.cfg"), lines, StandardOpenOption.APPEND);
+        var command = new ProcessBuilder(HAPROXY.toString(), "-db", "-f", file.toString(), "-sf", "" + process.pid());
+        return new Balancer("successor", port, dir, command);
+    }
+
+    int awaitExitStatus() throws Exception {
+        TestCluster.await(name + " to exit", Duration.ofSeconds(30), () -> !process.isAlive());
+        return process.exitValue();
     }
 
     Socket connect() throws IOException {

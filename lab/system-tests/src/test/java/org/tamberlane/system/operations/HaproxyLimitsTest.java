@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -66,13 +67,68 @@ class HaproxyLimitsTest {
     void aStoppingOnePassesWinsOn(String failingChecks) throws Exception {
         try (Balancer balancer = start(failingChecks)) {
             connect(balancer, 3);
-            // Its one thread accepts in order, so an answer on a later connection shows that it has these.
-            try (Socket later = balancer.connect()) {
-                send(later, bidRequest("later"));
-                head(later);
-            }
+            awaitAccepted(balancer);
             balancer.stopSoftly();
             assertEveryWinIsAnswered();
+        }
+    }
+
+    @Test
+    void oneThatIsReloadedFinishesItsWork() throws Exception {
+        try (Balancer old = start("")) {
+            connect(old, 1);
+            awaitAccepted(old);
+            leaveWinsBehind(old);
+            try (Balancer _ = old.successor("")) {
+                TestCluster.await("the last win", Duration.ofSeconds(20), () -> standIn.wins.contains("last"));
+                standIn.wins.clear();
+                assertEveryWinIsAnswered();
+                assertThat(old.awaitExitStatus()).isZero();
+            }
+        }
+    }
+
+    /** The successor takes the paths of the inner sockets, and then can't bind the stand-in's port. */
+    @Test
+    void oneWhoseReloadFailedGoesOn() throws Exception {
+        String taken = "frontend taken\n    bind 127.0.0.1:" + standIn.bidder().bidPort() + "\n";
+        try (Balancer old = start("");
+                Balancer failing = old.successor(taken)) {
+            assertThat(failing.awaitExitStatus()).isOne();
+            TestCluster.await("an answer", Duration.ofSeconds(20), () -> {
+                try (Socket sender = old.connect()) {
+                    send(sender, win("after"));
+                    return head(sender).startsWith("HTTP/1.1 204");
+                } catch (IOException reset) {
+                    return false;
+                }
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/readyz/ledger /readyz/notices"})
+    void aStoppingOneSendsOnTheWinsOfSendersThatLeft(String failingChecks) throws Exception {
+        try (Balancer balancer = start(failingChecks)) {
+            leaveWinsBehind(balancer);
+            balancer.signal("USR1");
+            assertThat(balancer.awaitExitStatus()).isZero();
+            assertThat(standIn.wins).contains("last");
+        }
+    }
+
+    @Test
+    void aStoppingOneSendsOnAWinThatComesWithTheEndOfItsLastConnection() throws Exception {
+        try (Balancer balancer = start("")) {
+            connect(balancer, 1);
+            awaitAccepted(balancer);
+            balancer.stopSoftly();
+            balancer.signal("STOP");
+            send(senders.getFirst(), win("last"));
+            senders.getFirst().close();
+            balancer.signal("CONT");
+            assertThat(balancer.awaitExitStatus()).isZero();
+            assertThat(standIn.wins).contains("last");
         }
     }
 
@@ -107,6 +163,23 @@ class HaproxyLimitsTest {
                 balancer.signal("CONT");
                 assertThat(head(senders.get(i))).startsWith("HTTP/1.1 20");
             }
+        }
+    }
+
+    /** Its one thread accepts in order, so an answer on a later connection shows that it has the earlier ones. */
+    private static void awaitAccepted(Balancer balancer) throws IOException {
+        try (Socket later = balancer.connect()) {
+            send(later, bidRequest("later"));
+            head(later);
+        }
+    }
+
+    /** They take longer to send on than a soft stop's grace lasts. */
+    private void leaveWinsBehind(Balancer balancer) throws Exception {
+        try (Socket sender = balancer.connect()) {
+            send(sender, win("slow").repeat(5) + win("last"));
+            TestCluster.await("the first win", Duration.ofSeconds(20), () -> standIn.wins.contains("slow"));
+            sender.setSoLinger(true, 0);
         }
     }
 

@@ -189,8 +189,9 @@ class HastySendersTest {
 
     /** A bidder that dies after reading ends its connection in the ordinary way, and not with a reset. */
     @ParameterizedTest
-    @ValueSource(strings = {"haproxy", "nginx"})
-    void aWinWhoseSenderHasClosedOutlivesTheBidderThatHadReadIt(String program) throws Exception {
+    @CsvSource({"haproxy, false", "haproxy, true", "nginx, false"})
+    void aWinWhoseSenderHasClosedOutlivesTheBidderThatHadReadIt(String program, boolean afterBidRequest)
+            throws Exception {
         var dying = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
         List<String> sent = new ArrayList<>();
         var stillHealthy = new Bidder(dying.getLocalPort(), sound.healthPort());
@@ -198,7 +199,7 @@ class HastySendersTest {
                 Balancer balancer = start(program, List.of(stillHealthy, sound, sound), Front.PLAIN)) {
             Thread.startVirtualThread(() -> readAndHangUp(dying));
             for (int i = 0; i < WINS; i++) {
-                sent.addAll(sendAndLeave(balancer, Front.PLAIN, "", 1, false));
+                sent.addAll(sendAndLeave(balancer, Front.PLAIN, afterBidRequest ? bidRequest(i) : "", 1, false));
             }
             TestCluster.await("every win", PATIENCE, () -> wins.containsAll(sent));
         }
