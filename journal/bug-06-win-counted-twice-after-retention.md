@@ -23,3 +23,9 @@ A failed read first threw the exception that admin reads get. In an entry, that 
 
 **Cost.** Format 6. The history grows by about 2 bytes a win and 2 KB for each minute with wins, and backups with it. Applying a repeat may read the disk.
 A notice that waits for over 91 days, and for longer than `win_retention`, is still written off without knowing whether it is a repeat.
+
+## Why the rest stays open
+
+Once the archive and the win log have both let a bid go, books that charged it and books that never saw it can differ only in sums, and a notice is right to count in one and wrong in the other. No rule can serve both, so the win is recorded and never charged.
+Only keeping more can help. For old bids that is the log that never expires. For those before format 6 it is reading the whole win log into the archive at the upgrade, which is 60 billion lines at the usual load, and finds nothing that had expired by then.
+A price that equalled its charge left no line at all before format 6, so nothing can tell that such a win was settled.

@@ -8,7 +8,7 @@ We read this from the code and the seed's steps, and did not trace the ids.
 
 **Fix.** The simulator takes the median too. `FailedSeedsTest` now requires the seed to pass, and 2,000 seeds do.
 
-**Not solved.** If most ledger clocks are wrong, one backup that is restored twice repeats its ids one time in 1,000. The second restore has no record of the first, so only chance can part them, and an id has too few bits to make that chance small.
+**Not solved then.** If most ledger clocks were wrong, one backup that was restored twice repeated its ids one time in 1,000. The second restore has no record of the first, so only chance can part them, and an id has too few bits to make that chance small.
 The epoch in each token still keeps the two bids' wins apart.
 
 ## Two wrong clocks of five
@@ -24,3 +24,13 @@ Two against two proves nothing however long one waits, so there is no limit now.
 
 Renewals now carry [the brokers' and bidders' clocks](bug-25-founded-on-wrong-clocks.md#one-real-day-billed-two-budgets), so we weighed counting ids on from those, and did not build it. A restore fixes its first id before any broker is heard, and a lease has its id before its first renewal.
 It would also let one fast broker push the ids ahead, which is how this bug began. Refusing a restore whose clocks are behind the backup's ids would make a backup from a false date unusable until that date.
+
+## A drawn number
+
+The odds were poor because the clock's millisecond chose one of only 1,000 ranges. The leader now draws a number and logs it with the restore. Under a clock that is behind, that picks the first lease id from 1/256 of those left below 2^40, which is 3.9 billion today.
+Two such restores meet only if they start closer than the number of leases that brokers open between them: one time in 4 million for 1,000 leases. Taking a share of what is left keeps any number of restores within an id's 41 bits.
+`restoresOfOneBackupOnClocksThatAreBehindShareNoLeaseId` failed first.
+
+**Cost.** Such a restore puts the ids up to two years ahead of the clock, where it was 12 days. Until the clock has caught up, later restores of those books draw too, so they are parted by chance and not by order.
+
+**Still open.** Zero is out of reach, as the second restore sees only the backup and the clocks, and both may be the same as the first time. Putting the epoch into a bid's id would change the ids of lines that are in win logs already.

@@ -67,6 +67,10 @@ public record RecordedWin(
         return timing != Timing.AFTER_LOSS && uncoveredNanoUsd() > 0;
     }
 
+    public RecordedWin chargedInFull() {
+        return new RecordedWin(day, costNanoUsd, priceNanoUsd(), aboveBidNanoUsd, timing, basis);
+    }
+
     public Totals totals() {
         long uncovered = uncoveredNanoUsd();
         return new Totals(

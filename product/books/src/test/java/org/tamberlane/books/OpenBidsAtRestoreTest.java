@@ -9,16 +9,24 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.history.HistoryLog;
+import org.tamberlane.books.history.MemoryHistoryLog;
+import org.tamberlane.books.report.Refused;
+import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
@@ -35,7 +43,9 @@ class OpenBidsAtRestoreTest {
     private static final long WINDOW = 300_000;
     private static final long WAIT = UNTIL_CLOSED + 5_000;
 
+    private final SplittableRandom nonces = new SplittableRandom(1);
     private Story story = new Story(10);
+    private HistoryLog history = story.history;
 
     @ParameterizedTest(name = "a backup of format {0}")
     @ValueSource(ints = {3, 5, Format.NEWEST})
@@ -77,14 +87,215 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
-    void twoRestoresOnClocksThatAreBehindMayStillGiveTheSameLeaseIds() throws IOException {
+    void restoresOfOneBackupOnClocksThatAreBehindShareNoLeaseId() throws IOException {
+        long before = story.holder().lease;
         byte[] backup = backUp();
-        restore(backup, NOON - HOUR);
+        List<Long> firstLeases = new ArrayList<>(List.of(before));
+
+        for (int minute = 0; minute < 50; minute++) {
+            restore(backup, NOON - HOUR + minute * 60_000L);
+            firstLeases.add(story.holder().lease);
+        }
+
+        Collections.sort(firstLeases);
+        assertThat(firstLeases.getFirst()).isEqualTo(before);
+        for (int i = 1; i < firstLeases.size(); i++) {
+            assertThat(firstLeases.get(i) - firstLeases.get(i - 1)).isGreaterThan(1_000);
+        }
+    }
+
+    @Test
+    void twoSuchRestoresThatDrawAlikeStillGiveTheSameLeaseIds() throws IOException {
+        byte[] backup = backUp();
+        story.apply(new Command.Restore(NOON - HOUR, 0, 7));
         long first = story.holder().lease;
-        restore(backup, NOON - HOUR + 60_000);
+        open(backup);
+        story.apply(new Command.Restore(NOON - HOUR + 1, 0, 7));
         long second = story.holder().lease;
 
         expectToFail(() -> assertThat(second).isNotEqualTo(first));
+    }
+
+    @Test
+    void manyRestoresOnClocksThatAreBehindLeaveRoomForIds() {
+        for (int count = 0; count < 2_000; count++) {
+            story.apply(new Command.Restore(NOON - 1 - count, 0, nonces.nextLong(1, Long.MAX_VALUE)));
+        }
+
+        assertThat(story.holder().lease).isLessThan(1L << 41);
+    }
+
+    @ParameterizedTest(name = "the raise is made again after {0} ms")
+    @ValueSource(longs = {0, WAIT, 7_200_000})
+    void aLostRaiseThatIsMadeAgainAfterTheirWinsPaysForThem(long millis) throws IOException {
+        byte[] backup = backUp();
+        story.put(Story.campaign(20));
+        List<Bid> open = bids(story.holder().want(15), 15);
+
+        restore(backup, NOON + 1_000);
+        story.notify(atZero(open.getLast()));
+        open.forEach(bid -> story.win(bid, 1));
+        assertThat(story.charged()).isEqualTo(10);
+        story.pass(millis);
+        reload();
+        story.put(Story.campaign(12));
+        assertThat(story.charged()).isEqualTo(12);
+        reload();
+        story.put(Story.campaign(20));
+        open.forEach(bid -> story.win(bid, 1));
+        story.put(Story.campaign(21));
+
+        assertThat(story.charged()).isEqualTo(15);
+        assertThat(story.spend().totals().writtenOffNanoUsd()).isZero();
+        assertThat(story.spend().totals().wins()).isEqualTo(15);
+        assertThat(story.wins.stream().map(WinRow::totals).reduce(Totals.NONE, Totals::plus))
+                .isEqualTo(story.spend().totals());
+        story.pass(WAIT);
+        assertThat(story.holder().want(21).granted).isEqualTo(6);
+    }
+
+    @Test
+    void aLostRaiseOfTheTotalBudgetPaysUntilTheirDayIsFinal() throws IOException {
+        story.put(Story.campaign(Story.ID, 10, 2L, "UTC", null, null));
+        byte[] backup = backUp();
+        story.put(Story.campaign(10));
+        List<Bid> open = bids(story.holder().want(4), 4);
+
+        restore(backup, NOON + 1_000);
+        open.forEach(bid -> story.win(bid, 1));
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(60_000);
+        story.put(Story.campaign(Story.ID, 10, 3L, "UTC", null, null));
+        story.pass(2 * HOUR);
+        story.put(Story.campaign(10));
+
+        assertThat(story.spend("2027-01-04").isFinal()).isTrue();
+        assertThat(story.spend("2027-01-04").totals().chargedNanoUsd()).isEqualTo(3 * DOLLAR);
+        assertThat(story.charged()).isZero();
+    }
+
+    @Test
+    void aRaisePaysForNoWinThatIsKnownToBeLate() throws IOException {
+        Bid lapsed = story.holder().want(1).bid();
+        story.pass(2 * UNTIL_CLOSED);
+        byte[] backup = backUp();
+        List<Bid> open = bids(story.holder().want(10), 12);
+
+        restore(backup, NOON + 1_000);
+        story.lose(open.get(10));
+        open.subList(0, 11).forEach(bid -> story.win(bid, 1));
+        story.win(lapsed, 1);
+        story.pass(WAIT);
+        story.win(open.getLast(), 1);
+        story.put(Story.campaign(20));
+
+        assertThat(story.charged()).isEqualTo(10);
+    }
+
+    @Test
+    void aRaiseStillCannotPayForADayThatHasEnded() throws IOException {
+        byte[] backup = backUp();
+        story.put(Story.campaign(20));
+        List<Bid> open = bids(story.holder().want(15), 15);
+
+        restore(backup, NOON + 12 * HOUR + 1_000);
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(1_000);
+        story.put(Story.campaign(20));
+        open.forEach(bid -> story.win(bid, 1));
+
+        long charged = story.spend("2027-01-04").totals().chargedNanoUsd();
+        assertThat(charged).isGreaterThanOrEqualTo(10 * DOLLAR);
+        expectToFail(() -> assertThat(charged).isEqualTo(15 * DOLLAR));
+    }
+
+    @Test
+    void aLateWinStillTakesTheirMoney() throws IOException {
+        byte[] backup = backUp();
+        Bid lapsed = story.holder().want(1).bid();
+        story.pass(2 * UNTIL_CLOSED);
+        List<Bid> open = bids(story.holder().want(10), 10);
+
+        restore(backup, NOON + HOUR);
+        story.win(lapsed, 1);
+        open.forEach(bid -> story.win(bid, 1));
+
+        assertThat(story.charged()).isEqualTo(10);
+        expectToFail(() -> assertThat(story.wins.getLast().writtenOffNanoUsd()).isZero());
+    }
+
+    @Test
+    void aWindowThatOnlyTheLostBooksHadIsStillNotWaitedFor() throws IOException {
+        byte[] backup = backUp();
+        story.apply(new Command.Configure(new BooksSettings(Duration.ofMillis(3 * WINDOW), Duration.ofHours(1))));
+        Bid open = story.holder().want(1).bid();
+
+        restore(backup, NOON + 1_000);
+        story.pass(WAIT);
+        story.holder().want(10);
+        story.win(open, 1);
+
+        assertThat(story.wins).hasSize(1);
+        expectToFail(() -> assertChargedInTime(1));
+    }
+
+    @Test
+    void aWinThatIsRefusedAHorizonAfterTheRestoreCountsOnceAgainstItsBudget() throws IOException {
+        byte[] backup = backUp();
+        story.pass(5 * HOUR);
+        List<Bid> open = bids(story.holder().want(3), 3);
+
+        restore(backup, NOON + 5 * HOUR);
+        story.pass(HOUR + 60_000);
+        reload();
+        Stream.concat(open.stream(), open.stream())
+                .forEach(bid -> assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE));
+
+        assertThat(story.holder().want(10).granted).isEqualTo(7);
+        Notice spooled = spooled(open.getFirst());
+        story.notify(spooled);
+        story.notify(spooled);
+        open.forEach(bid -> story.win(bid, 1));
+        story.pass(6 * HOUR);
+        story.notify(spooled);
+        open.forEach(bid -> story.win(bid, 1));
+        assertThat(story.wins).hasSize(1);
+        assertThat(story.spend().refused()).isEqualTo(new Refused(2 * DOLLAR, 0));
+    }
+
+    @Test
+    void aRefusedWinThatASecondRestoreAcceptsCountsOnce() throws IOException {
+        byte[] backup = backUp();
+        story.pass(5 * HOUR);
+        Bid bid = story.holder().want(1).bid();
+        restore(backup, NOON + 5 * HOUR);
+        story.pass(HOUR + 60_000);
+        story.win(bid, 1);
+
+        story.apply(new Command.Restore(NOON + 7 * HOUR, 0, 1));
+        story.win(bid, 1);
+        story.win(bid, 1);
+
+        assertChargedInTime(1);
+        assertThat(story.spend().refused()).isEqualTo(Refused.NONE);
+    }
+
+    @Test
+    void aRestoreWithoutANonceKeepsItsRules() throws IOException {
+        byte[] backup = backUp();
+        story.pass(5 * HOUR);
+        List<Bid> open = bids(story.holder().want(10), 12);
+
+        open(backup);
+        story.apply(new Command.Restore(NOON + 5 * HOUR, 0));
+        reload();
+        open.subList(0, 11).forEach(bid -> story.win(bid, 1));
+        story.put(Story.campaign(20));
+        story.pass(HOUR + 60_000);
+
+        assertThat(story.win(open.getLast(), 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.charged()).isEqualTo(10);
+        assertThat(story.spend().refused()).isEqualTo(Refused.NONE);
     }
 
     @Test
@@ -196,12 +407,7 @@ class OpenBidsAtRestoreTest {
         story.pass(120_000);
         assertThat(story.win(open.get(1), 1)).isEqualTo(Receipt.GONE);
 
-        var spooled = new Notice(
-                Notice.Kind.WIN,
-                open.get(2),
-                DOLLAR,
-                0,
-                new Custody(7, open.get(2).stampMillis(), true));
+        Notice spooled = spooled(open.get(2));
         story.notify(spooled);
         story.notify(spooled);
         assertThat(story.charged()).isEqualTo(2);
@@ -276,7 +482,7 @@ class OpenBidsAtRestoreTest {
 
         restore(backup, Instant.parse("2027-01-06T03:00:00Z").toEpochMilli());
         story.wall("2027-01-06T03:00:01Z");
-        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
+        story.notify(spooled(bid));
 
         assertThat(story.spend("2027-01-05").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
         assertThat(story.wins.getFirst().timing()).isEqualTo(Timing.IN_WINDOW);
@@ -320,6 +526,10 @@ class OpenBidsAtRestoreTest {
         return new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0, 0);
     }
 
+    private static Notice spooled(Bid bid) {
+        return new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true));
+    }
+
     private static List<Bid> bids(Story.Holder holder, int count) {
         return Stream.generate(holder::bid).limit(count).toList();
     }
@@ -329,13 +539,19 @@ class OpenBidsAtRestoreTest {
     }
 
     private void reload() throws IOException {
-        story.books = Books.read(new ByteArrayInputStream(backUp()), story.history);
+        story.books = Books.read(new ByteArrayInputStream(backUp()), history);
+    }
+
+    private void open(byte[] backup) throws IOException {
+        history = new MemoryHistoryLog();
+        story.books = Books.read(new ByteArrayInputStream(backup), history);
     }
 
     /** As a leader does it, in the newest format. */
     private void restore(byte[] backup, long wallMillis) throws IOException {
-        story.books = Books.read(new ByteArrayInputStream(backup));
-        story.books.apply(List.of(new Command.Restore(wallMillis, 0)), _ -> {});
+        open(backup);
+        var restore = new Command.Restore(wallMillis, 0, nonces.nextLong(1, Long.MAX_VALUE));
+        story.books.apply(CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))), _ -> {});
         story.upgrade();
     }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
@@ -176,8 +177,9 @@ public final class ShardLog {
         uncommitted.clear();
         if (awaitsRestore) {
             awaitsRestore = false;
+            long nonce = new SplittableRandom(world.scheduler().millis()).nextLong(1, Long.MAX_VALUE);
             commit(List.of(
-                    new Command.Restore(medianWallMillis(), store.winLog().size())));
+                    new Command.Restore(medianWallMillis(), store.winLog().size(), nonce)));
         }
         store.handOver();
         leader = elected;

@@ -186,8 +186,16 @@ public sealed interface Command {
      *
      * @param wallMillis the time of the restore, and the new epoch's tag
      * @param winLogEnd where the backup's win log ends
+     * @param nonce a positive number that the leader draws, which parts two restores of one backup
      */
-    record Restore(long wallMillis, long winLogEnd) implements Command {}
+    record Restore(long wallMillis, long winLogEnd, long nonce) implements Command {
+        /** Of a restore that an earlier build logged, whose rules stay in force until the next. */
+        public static final long NO_NONCE = 0;
+
+        public Restore(long wallMillis, long winLogEnd) {
+            this(wallMillis, winLogEnd, NO_NONCE);
+        }
+    }
 
     /** Moves the shard to a newer format for good, once every node knows it. A replica that does not must stop. */
     record Upgrade(int format) implements Command {}

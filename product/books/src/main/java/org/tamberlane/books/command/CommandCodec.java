@@ -142,8 +142,12 @@ public final class CommandCodec {
                 }
             }
             case Command.CopyTurns copy -> out.choice(Type.COPY_TURNS).records(copy.turns(), Turn::write);
-            case Command.Restore restore ->
+            case Command.Restore restore -> {
                 out.choice(Type.RESTORE).number(restore.wallMillis()).number(restore.winLogEnd());
+                if (out.has(Format.RESTORE_WAITS) && restore.nonce() != Command.Restore.NO_NONCE) {
+                    out.number(restore.nonce());
+                }
+            }
             case Command.Upgrade upgrade -> out.choice(Type.UPGRADE).number(upgrade.format());
         }
     }
@@ -186,7 +190,9 @@ public final class CommandCodec {
                         readKey(in),
                         in.more() ? in.number() : Command.Switch.ANY_TURN);
             case COPY_TURNS -> new Command.CopyTurns(in.records(Turn::read));
-            case RESTORE -> new Command.Restore(in.amount(), in.more() ? in.amount() : 0);
+            case RESTORE ->
+                new Command.Restore(
+                        in.amount(), in.more() ? in.amount() : 0, in.more() ? in.amount() : Command.Restore.NO_NONCE);
             case UPGRADE -> new Command.Upgrade(in.header("the upgrade's"));
         };
     }

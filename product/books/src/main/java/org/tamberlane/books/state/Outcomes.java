@@ -144,7 +144,6 @@ final class Outcomes {
             state = known.fromOlderFormat(finding.recorded(), notice);
         }
         if (state == null) {
-            refusedBills.withdraw(notice, book);
             recordWin(notice, book, ofBid, finding == null || finding.certain(), winLog);
             return;
         }
@@ -169,7 +168,48 @@ final class Outcomes {
         if (!after.equals(before)) {
             known.replace(notice, WinState.of(after, keeps, state.doubtful()));
             logCorrection(notice, before, after, unpaid, book, day, winLog);
+            if (after.isWrittenOffAsLate()) {
+                timeline.restoreWait.noteUnpaid(notice);
+            }
         }
+    }
+
+    /** Charges those of a campaign's {@link OwedWins} that its budgets now have room for. */
+    void chargeOwed(CampaignBook book, WinSink winLog) {
+        timeline.restoreWait.owed.settle(book.number(), notice -> chargeOwed(notice, book, winLog));
+    }
+
+    /** Returns false if the win must go on waiting. */
+    private boolean chargeOwed(NoticeFields notice, CampaignBook book, WinSink winLog) {
+        Day day = openDay(book, notice.day());
+        if (day == null) {
+            return true;
+        }
+        if (book.uncommittedNanoUsd(day) == 0) {
+            return false;
+        }
+        WinState state = known.get(notice);
+        RecordedWin before = state == null || state.doubtful() ? null : state.win();
+        if (before == null
+                || !before.isWrittenOffAsLate()
+                || before.day() != notice.day()
+                || !shows(day, before, notice)) {
+            return true;
+        }
+        if (before.uncoveredNanoUsd() > book.uncommittedNanoUsd(day)) {
+            return false;
+        }
+        book.beforeChange();
+        book.move(day, before.uncoveredNanoUsd(), 0);
+        RecordedWin after = before.chargedInFull();
+        known.replace(notice, WinState.of(after, false, false));
+        logCorrection(notice, before, after, false, book, day, winLog);
+        return true;
+    }
+
+    void forgetOwedOfFinalDays() {
+        timeline.restoreWait.owed.forget(
+                (campaign, epochDay) -> openDay(campaigns.all().get(campaign), epochDay) == null);
     }
 
     /** As {@link #recordFurther}, before {@link Format#LASTING_WINS}. */
@@ -291,6 +331,7 @@ final class Outcomes {
     /** A final day can't change, so its win is written off today. Nor is one charged that may have been before. */
     private void recordWin(
             NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, WinSink winLog) {
+        boolean wasRefused = refusedBills.withdraw(notice, book);
         Day day = ofBid == null ? book.today() : ofBid;
         if (surelyNew || !winsLast()) {
             timeline.sources.won(notice.source());
@@ -301,8 +342,11 @@ final class Outcomes {
                 : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         if (winsLast()) {
-            if (pastHorizon || win.isCorrectable()) {
+            if (pastHorizon || wasRefused || win.isCorrectable()) {
                 known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));
+            }
+            if (win.isWrittenOffAsLate()) {
+                timeline.restoreWait.noteUnpaid(notice);
             }
         } else if (timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
             if (pastHorizon || win.isCorrectable()) {

@@ -51,18 +51,20 @@ final class RefusedBills {
         book.copyToSums();
     }
 
-    /** Must come before a win goes on record, since its record then counts. */
-    void withdraw(NoticeFields notice, CampaignBook book) {
+    /** Must come before a win goes on record, since its record then counts. Returns whether it had been refused. */
+    boolean withdraw(NoticeFields notice, CampaignBook book) {
         RecordedWin before = concerns(notice) ? known.refused(notice) : null;
         if (before != null) {
             book.beforeChange();
             takeBack(before, book);
             book.copyToSums();
         }
+        return before != null;
     }
 
     private boolean concerns(NoticeFields notice) {
-        return notice.stampMillis() < timeline.oldestStampMillis() && timeline.format() >= Format.REFUSED_BILLS;
+        return (notice.stampMillis() < timeline.oldestStampMillis() || timeline.restoreWait.countsRefusalOf(notice))
+                && timeline.format() >= Format.REFUSED_BILLS;
     }
 
     /** A final day's line can't change, so today's shows the difference. */

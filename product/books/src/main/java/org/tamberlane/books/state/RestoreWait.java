@@ -40,6 +40,8 @@ final class RestoreWait {
     /** By campaign, where its budgets may have been cut below them. */
     private final SortedMap<Integer, Limits> limitsBeforeCut = new TreeMap<>();
 
+    final OwedWins owed = new OwedWins();
+
     private final Timeline timeline;
     private Stage stage = Stage.NO_RESTORE;
     private int campaigns;
@@ -62,12 +64,16 @@ final class RestoreWait {
     /** The campaigns that still wait after the window. */
     private BitSet claimed = new BitSet();
 
+    /** Whether a restore has had a nonce. Until then no win is {@link #owed}, and no refusal counts ahead of its stamp. */
+    private boolean hadNonce;
+
     RestoreWait(Timeline timeline) {
         this.timeline = timeline;
     }
 
     /** @param firstNewLease that of the new epoch */
-    void begin(List<CampaignBook> books, long firstNewLease) {
+    void begin(List<CampaignBook> books, long firstNewLease, boolean hasNonce) {
+        hadNonce |= hasNonce;
         if (!isOn()) {
             openFromMillis = timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
             windowMillis = 0;
@@ -116,6 +122,18 @@ final class RestoreWait {
     /** Whether this bid may have been open at the restore, and its campaign's money is waiting for it. */
     boolean awaits(NoticeFields bid) {
         return hasReleased(bid) && bid.stampMillis() >= openFromMillis && holdsBack(bid.campaign());
+    }
+
+    /** Must follow the write-off of a win for want of money. */
+    void noteUnpaid(NoticeFields notice) {
+        if (hadNonce && awaits(notice)) {
+            owed.add(notice, timeline.settings().shards());
+        }
+    }
+
+    /** Whether a refusal of this bid's win counts against its budgets, though its stamp may not have passed the horizon. */
+    boolean countsRefusalOf(NoticeFields bid) {
+        return hadNonce && hasReleased(bid);
     }
 
     /** Must come before an edit of the campaign, since a cut can't recall the open bids. */
@@ -181,6 +199,9 @@ final class RestoreWait {
                         (item, each) -> item.number(each.getKey())
                                 .number(each.getValue().dailyNanoUsd)
                                 .number(each.getValue().totalNanoUsd));
+        if (hadNonce) {
+            owed.write(out);
+        }
     }
 
     void read(WireReader in) {
@@ -195,6 +216,10 @@ final class RestoreWait {
         firstStartMillis = in.amount();
         for (int left = in.index(); left > 0; left--) {
             limitsBeforeCut.put(in.index(), new Limits(in.amount(), in.amount()));
+        }
+        hadNonce = in.more();
+        if (hadNonce) {
+            owed.read(in);
         }
     }
 }

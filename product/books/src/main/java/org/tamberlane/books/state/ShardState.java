@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BidKey;
 import org.tamberlane.books.WinSink;
@@ -14,6 +15,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
+import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
@@ -41,8 +43,11 @@ public final class ShardState {
 
     private static final long SEQUENCES_PER_MILLI = 1_000;
 
-    /** Under a clock that is behind, a restore skips this many ids a few hundred times, to miss those of other restores. */
+    /** Under a clock that is behind, a restore skips at least this many ids, which the lost books may have used. */
     private static final long LOST_LEASES = 1 << 16;
+
+    /** Half of all lease ids. */
+    private static final long SKIPPABLE_LEASES = 1L << 40;
 
     /** A step after an outage is long, and gives the calendar no more work than one of this length. */
     private static final long MOST_CALENDAR_MILLIS = 200;
@@ -148,7 +153,7 @@ public final class ShardState {
                 yield Result.DONE;
             }
             case Command.Edit edit ->
-                recentEdits.once(edit.key(), () -> edits.apply(edit), earlier -> edits.repeated(edit, earlier));
+                recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
             case Command.MarkScarce mark -> {
                 campaigns.markScarce(mark);
                 yield Result.DONE;
@@ -323,6 +328,20 @@ public final class ShardState {
         return outcomes.refusals();
     }
 
+    /** A raise pays for the wins that are owed before any of it can be granted. */
+    private Result edit(Command.Edit edit, WinSink winLog) {
+        Result result = edits.apply(edit);
+        if (result instanceof Result.Edited(List<WriteOutcome> written)) {
+            for (int i = 0; i < written.size(); i++) {
+                if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
+                    String id = edit.writes().get(i).campaign().id();
+                    outcomes.chargeOwed(Objects.requireNonNull(campaigns.byId().get(id)), winLog);
+                }
+            }
+        }
+        return result;
+    }
+
     private int generationOf(int campaign) {
         CampaignBook book = campaigns.get(campaign);
         return book == null ? 0 : book.listing.generation();
@@ -350,6 +369,7 @@ public final class ShardState {
         outcomes.forgetOld();
         if (periodBegan) {
             timeline.sources.review();
+            outcomes.forgetOwedOfFinalDays();
         }
     }
 
@@ -385,8 +405,8 @@ public final class ShardState {
         if (timeline.format() >= Format.RECORDS) {
             long foreignFrom = Math.max(leases.nextId(), backupMillis * LEASE_IDS_PER_SECOND / 1000);
             boolean clockIsBehind = leaseFloor <= foreignFrom;
-            long firstLease = leases.expireAll(
-                    clockIsBehind ? foreignFrom + LOST_LEASES * (1 + restore.wallMillis() % 1_000) : leaseFloor);
+            long firstLease =
+                    leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
             epoch = epochs.add(
                     new Epochs.Restore(firstLease, known, restore.wallMillis(), restore.winLogEnd(), foreignFrom));
         } else {
@@ -396,7 +416,7 @@ public final class ShardState {
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
         switches.stopEverything();
         if (timeline.format() >= Format.RESTORE_WAITS) {
-            timeline.restoreWait.begin(campaigns.all(), leases.nextId());
+            timeline.restoreWait.begin(campaigns.all(), leases.nextId(), restore.nonce() != Command.Restore.NO_NONCE);
             leases.releaseAll();
             claimants.silent.clear();
             kept.releaseAll();
@@ -404,5 +424,12 @@ public final class ShardState {
             advance(restoreMillis - backupMillis);
         }
         return new Result.Restored(epoch, backupMillis, restoreMillis);
+    }
+
+    /** Only chance can part two such restores. Each takes a small share of the ids that are left, so they never run out. */
+    private static long leasesToSkip(Command.Restore restore, long fromLease) {
+        return restore.nonce() == Command.Restore.NO_NONCE
+                ? LOST_LEASES * (1 + restore.wallMillis() % 1_000)
+                : LOST_LEASES + restore.nonce() % Math.max(LOST_LEASES, (SKIPPABLE_LEASES - fromLease) / 256);
     }
 }

@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.shard;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,8 +236,8 @@ public final class ShardLeader {
                 return;
             }
             restoring = true;
-            var restore =
-                    new Command.Restore(wallMillis.getAsLong(), books.winLog().endOffset());
+            var restore = new Command.Restore(
+                    wallMillis.getAsLong(), books.winLog().endOffset(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
             // Whatever the backup's format, as the older rules lose track of open bids. Every node was stopped anyway.
             var _ = append(term, CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))))
                     .whenComplete((_, _) -> restoring = false);
