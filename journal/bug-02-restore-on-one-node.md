@@ -30,4 +30,8 @@ One that knows no epoch is kin of any, so the upgrade still needs no step.
 
 `OtherHistoryTest.aDiskFromBeforeARestoreStopsThoughAnEarlierReleaseMadeBothLedgers` and `ops_disk_of_an_earlier_release`, which runs the last release, show it. It costs 8 bytes a call.
 
-**Still open.** A node that still runs the last release names no epoch. Nor do books that 0.1.0 founded or restored, or a disk that stopped before its commit mark had reached its epoch's first entry.
+Books that 0.1.0 began have no epoch, and counted as not knowing theirs. So their disks were kin of a ledger that a later release had restored from them. They now all have one epoch of their own (`FirstReleaseOriginTest`, which failed first).
+A disk whose peers name no epoch [stops when it is sent their books](bug-disk-from-before-restore.md#upgraded-ahead-of-its-peers).
+
+**Still open.** A node that still runs the last release checks nothing, and once it has taken the other ledger's snapshot its epoch is theirs. Two ledgers that 0.1.0 began wrote nothing that names them.
+Only a comparison of whole win logs between replicas could find those two, which is not built. A disk that stopped before its commit mark had reached its epoch's first entry knows none.

@@ -18,3 +18,6 @@ A mark at each sync was rejected. It is one more write on the path of every comm
 
 **Still open.** Damage past the mark that leaves zeros, shortens the file, can't be read, or hits the last entry's length looks like a torn write.
 An old copy can't be detected at all. Copy a disk, go on, and put the copy back while the peers that took the later entries are down. Every byte that the running nodes can read is the same as if the node had stopped at the copy, which is the case that `vouch` exists for. `ReplicaTest.knownIssueAnOldCopyCanBeVouchedFor` shows that.
+
+The same holds for zeros. A log whose last entries are zeroed is, byte for byte, the log of a node that lost power before it wrote them. One with a zeroed sector among them is that of a node that lost power while it wrote them in one batch.
+Both of those must be accepted, and the two pasts differ only in a sync, which leaves no bytes. A mark that is synced after each commit would double the syncs, and the same fault could zero it too.

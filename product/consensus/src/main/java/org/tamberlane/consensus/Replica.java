@@ -72,7 +72,6 @@ public final class Replica<R> implements Closeable {
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
     private final Map<String, Prober> probersByPeer = new ConcurrentSkipListMap<>();
-    private final ReplicatedState<R> firstShard;
     private final Thread watch;
     private volatile boolean running;
 
@@ -122,8 +121,7 @@ public final class Replica<R> implements Closeable {
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
             guards.add(guard);
         }
-        firstShard = shards.getFirst();
-        replayToEpoch();
+        replayToEpoch(shards.getFirst());
         running = true;
         guards.forEach(transport::admit);
         settings.members().keySet().stream()
@@ -237,7 +235,7 @@ public final class Replica<R> implements Closeable {
     }
 
     /** A disk without founders' marks should know its epoch before it talks. A snapshot has that, or the log's first entries. */
-    private void replayToEpoch() throws IOException {
+    private void replayToEpoch(ReplicatedState<R> firstShard) throws IOException {
         ReplicatedLog<R> log = logs.getFirst();
         long startNanos = System.nanoTime();
         while (origin().equals(Origin.UNNAMED)
@@ -266,7 +264,10 @@ public final class Replica<R> implements Closeable {
     }
 
     private ShardMachine<R> load(ShardFolder folder, ReplicatedState<R> state) throws IOException {
-        ShardMachine<R> machine = new ShardMachine<>(state, folder, settings.snapshotEveryBytes(), this::fail);
+        // The origin has the first shard's epoch.
+        ShardMachine.EpochCheck epochCheck = logs.isEmpty() ? lineage::learnEpoch : _ -> {};
+        ShardMachine<R> machine =
+                new ShardMachine<>(state, folder, settings.snapshotEveryBytes(), epochCheck, this::fail);
         machinesByGroup.put(folder.groupId(), machine);
         RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
         ClientId client = ClientId.randomId();
@@ -301,12 +302,9 @@ public final class Replica<R> implements Closeable {
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
-                lineage.learnEpoch(firstShard.epoch().orElse(0));
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException("Raft stopped, because of the error logged above"));
-        } catch (IOException e) {
-            fail(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -58,6 +58,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private final ShardFolder folder;
     private final SnapshotFiles snapshots;
     private final long snapshotEveryBytes;
+    private final EpochCheck epochCheck;
     private final Consumer<Throwable> onFailure;
     private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
@@ -69,7 +70,18 @@ final class ShardMachine<R> extends BaseStateMachine {
     private volatile boolean installing;
     private volatile long restedNanos = System.nanoTime();
 
-    ShardMachine(ReplicatedState<R> state, ShardFolder folder, long snapshotEveryBytes, Consumer<Throwable> onFailure) {
+    /** Hears the state's epoch after each change, before that counts as applied, and may refuse it. */
+    interface EpochCheck {
+        void accept(long epoch) throws IOException;
+    }
+
+    ShardMachine(
+            ReplicatedState<R> state,
+            ShardFolder folder,
+            long snapshotEveryBytes,
+            EpochCheck epochCheck,
+            Consumer<Throwable> onFailure) {
+        this.epochCheck = epochCheck;
         this.state = state;
         this.folder = folder;
         this.snapshots = new SnapshotFiles(folder);
@@ -149,6 +161,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         try {
             if (bytes.asReadOnlyByteBuffer().getLong() == entry.getTerm()) {
                 R result = state.apply(bytes.substring(Long.BYTES).toByteArray());
+                epochCheck.accept(state.epoch().orElse(0));
                 answer(transaction.getClientRequest(), result);
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -181,6 +194,12 @@ final class ShardMachine<R> extends BaseStateMachine {
     public void reinitialize() throws IOException {
         awaitSnapshotWriter();
         load();
+        try {
+            epochCheck.accept(state.epoch().orElse(0));
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw e;
+        }
         installing = false;
     }
 

@@ -64,10 +64,26 @@ public final class Lineage {
         needed = members / 2;
     }
 
-    /** Takes the epoch of this replica's own state, if nothing else names its history. */
-    public synchronized void learnEpoch(long epoch) throws IOException {
-        if (epoch != 0 && own.equals(Origin.UNNAMED)) {
+    /**
+     * Takes the epoch of this replica's own state, if nothing else names its history.
+     *
+     * @throws IOException if the disk fails, or had another epoch, as after a snapshot from peers that name none
+     */
+    public void learnEpoch(long epoch) throws IOException {
+        // Most calls bring no news, and must not wait for a lock under which the disk is written.
+        if (epoch != 0 && own.isUnmarked() && own.epoch() != epoch) {
+            takeEpoch(epoch);
+        }
+    }
+
+    private synchronized void takeEpoch(long epoch) throws IOException {
+        if (own.epoch() == 0) {
             become(own.withEpoch(epoch));
+        } else if (own.epoch() != epoch) {
+            throw new IOException(
+                    "This node was sent the books of another founding, restore or backup: it " + own.describe()
+                            + ", and their sender " + own.withEpoch(epoch).describe()
+                            + ". If that is the ledger to keep, empty this node's data folder and start it without init or restore");
         }
     }
 

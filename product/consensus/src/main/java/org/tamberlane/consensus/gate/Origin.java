@@ -35,6 +35,9 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
     /** Of every cluster that a build without origins founded, and of every node that runs such a build. */
     public static final Origin UNNAMED = new Origin(Stage.FOUNDED, "", Map.of());
 
+    /** The epoch of every history whose state is known to have begun before states had one. */
+    public static final long BEFORE_EPOCHS = -1;
+
     private static final int VERSION = 1;
 
     public Origin {
@@ -71,7 +74,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
         return new Origin(stage, seed, founders, newEpoch);
     }
 
-    private boolean isUnmarked() {
+    boolean isUnmarked() {
         return stage == Stage.FOUNDED && founders.isEmpty();
     }
 
@@ -83,7 +86,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
     public String describe() {
         if (isUnmarked()) {
             return "belongs to a ledger that an earlier release founded"
-                    + (epoch == 0 ? "" : " or restored at " + Instant.ofEpochMilli(epoch));
+                    + (epoch == 0 || epoch == BEFORE_EPOCHS ? "" : " or restored at " + Instant.ofEpochMilli(epoch));
         }
         return switch (stage) {
             case BLANK -> "has an empty disk, and belongs to no ledger yet";

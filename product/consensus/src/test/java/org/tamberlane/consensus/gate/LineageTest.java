@@ -1,12 +1,14 @@
 package org.tamberlane.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -130,6 +132,18 @@ class LineageTest {
 
         assertKin(ALL);
         assertThat(disowned).containsExactly("e");
+    }
+
+    @Test
+    void aDiskThatIsSentTheStateOfAnotherEpochStopsThoughItsPeersNameNone() throws IOException {
+        start(ALL, Origin.UNNAMED);
+        Lineage node = Objects.requireNonNull(running.get("e"));
+        node.learnEpoch(7);
+        talk(500);
+        node.learnEpoch(7);
+        node.learnEpoch(0);
+
+        assertThatThrownBy(() -> node.learnEpoch(8)).hasMessageContaining("another founding, restore or backup");
     }
 
     @Test

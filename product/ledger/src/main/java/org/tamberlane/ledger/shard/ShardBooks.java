@@ -24,6 +24,8 @@ import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.consensus.ReplicatedState;
+import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -252,8 +254,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     /** Until it is restored, a backup has the epoch of the ledger that was lost. */
     private void noteEpoch() {
+        long tag = books.state().epochs().getLast().tag();
         epoch = knowsDate && !awaitsRestore
-                ? OptionalLong.of(books.state().epochs().getLast().tag())
+                ? OptionalLong.of(tag == Bid.UNTAGGED ? Origin.BEFORE_EPOCHS : tag)
                 : OptionalLong.empty();
     }
 
