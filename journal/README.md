@@ -286,6 +286,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-plan-below-zero](bug-plan-below-zero.md) | A plan below zero made an entry that no replica could read |
 | [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
+| [bug-refusal-after-restore-is-free](bug-refusal-after-restore-is-free.md) | After a restore, a refused win did not count against its budget |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |
 | [bug-replace-nobody](bug-replace-nobody.md) | `ledger replace` reported success for a member that never was |
