@@ -22,11 +22,12 @@ import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.Format;
 
 /**
- * Gets forwarded batches on record whose wins are near the horizon or past it. Past it the books have forgotten whether a
- * win is a repeat, so the win log is searched first. The horizon moves meanwhile, and one win that has crossed it
- * unsearched voids its command. So a batch is held here and logged in parts, and each win keeps the receipt that it gets.
+ * Gets forwarded batches on record whose wins the books have forgotten, or are about to. The win log is searched first,
+ * for whether each is a repeat. The horizon moves meanwhile, and one forgotten win that is unsearched voids its command.
+ * So a batch is held here and logged in parts, and each win keeps the receipt that it gets.
  */
 final class OverdueWins {
     /** A win that is further from the horizon gets through the backlog before it crosses. */
@@ -85,12 +86,21 @@ final class OverdueWins {
     }
 
     boolean concerns(Notices batch) {
+        if (!batch.isForwarded()) {
+            return false;
+        }
+        if (state.timeline().format() >= Format.LASTING_WINS) {
+            // The archive has each win that crosses now, so only older ones can need a search.
+            return batch.notices().oldestStampMillis() < state.timeline().oldestStampMillis()
+                    && (batches.containsKey(batch.notices())
+                            || batch.notices().stream().anyMatch(state::needsFinding));
+        }
         long horizonMillis = state.timeline().settings().horizonMillis();
         long oldestMillis = state.timeline().oldestStampMillis();
         // In young books the horizon has yet to reach the first stamp.
         long beforeMillis = CONCERN_MILLIS
                 + (oldestMillis > 0 ? oldestMillis : state.timeline().ledgerMillis() - horizonMillis);
-        return batch.isForwarded() && batch.notices().oldestStampMillis() < beforeMillis;
+        return batch.notices().oldestStampMillis() < beforeMillis;
     }
 
     /** Takes a batch, or drops it if too many are waiting. */
