@@ -106,8 +106,8 @@ final class NoticeMutants {
                                 "a new process claims the spool that it inherits",
                                 new Edit(
                                         "escrow/notice/DueWins",
-                                        "win.stampMillis() >= unlapsedMillis",
-                                        "fromMillis != 0 && win.stampMillis() >= unlapsedMillis"))
+                                        "win.stampMillis() >= fromMillis",
+                                        "fromMillis != 0 && win.stampMillis() >= fromMillis"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.DRAIN),
                 new Mutant(
                                 "a spooled win goes on record past the horizon",

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.SpoolDisk;
 
-/** A {@link Spool} with a thread each to write, read, reread, delete and jot, as a stalled disk can often still be read. */
+/** A {@link Spool} with a thread each to write, read, reread, delete, jot and count, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
 
@@ -48,6 +48,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private final Queue<Long> mended = new ConcurrentLinkedQueue<>();
     private final ExecutorService deleter = thread("spool-delete");
     private final ExecutorService jotter = thread("spool-jot");
+    private final ExecutorService counter = thread("spool-count");
     private final AtomicInteger unjottedWins = new AtomicInteger();
     private volatile boolean failing;
 
@@ -189,7 +190,13 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
+    public Executor counter() {
+        return counter;
+    }
+
+    @Override
     public void close() {
+        counter.shutdownNow();
         jotter.shutdown();
         writer.shutdownNow();
         reader.shutdownNow();

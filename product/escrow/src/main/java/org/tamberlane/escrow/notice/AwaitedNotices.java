@@ -20,7 +20,7 @@ final class AwaitedNotices {
         /** How many notices were awaited once it had been taken. */
         final int awaitedThen;
 
-        long claimFromMillis = DueWins.UNCOUNTED;
+        long claimFromMillis = WaitingWins.UNCOUNTED;
         private boolean ended;
 
         private Batch(Intake.Batch taken, int awaitedThen, long takenNanos) {
@@ -82,11 +82,11 @@ final class AwaitedNotices {
         return oldest != null && nowNanos - oldest.takenNanos >= nanos;
     }
 
-    void countInto(DueWins due) {
+    void addTo(WaitingWins waiting) {
         for (ArrayDeque<Batch> batches : List.of(sent, unsent)) {
             for (Batch batch : batches) {
                 if (!batch.ended) {
-                    batch.claimFromMillis = due.count(batch.notices, batch.claimFromMillis);
+                    batch.claimFromMillis = waiting.add(batch.notices, batch.claimFromMillis);
                 }
             }
         }

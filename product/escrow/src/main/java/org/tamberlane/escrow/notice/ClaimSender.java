@@ -1,13 +1,20 @@
 package org.tamberlane.escrow.notice;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
 
-/** Says what the uncommitted wins have reserved, for as long as any is overdue. One thread uses it. */
+/** Says what the uncommitted wins have reserved, for as long as any is overdue. The control thread owns it. */
 final class ClaimSender {
     /** A healthy commit takes less. The rest of a period's grace, more than a lease, is for the ledger to hear of it. */
     static final long OVERDUE_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
@@ -26,19 +33,24 @@ final class ClaimSender {
     /** The ledger takes claims under any stamp that its brokers' permits can come to, which is further ahead still. */
     private static final long MOST_LEAD_MILLIS = 1_000;
 
+    private record Count(CompletableFuture<List<Claims>> claims, int mostListed, long sinceNanos) {}
+
     private final int shard;
     private final long taker;
+    private final Executor counter;
     private final ObjLongConsumer<Claims> out;
 
     /** For each taker whose claims may stand, how many more times to say that it has none, as no answer comes. */
     private final Map<Long, Integer> withdrawalsByTaker = new LinkedHashMap<>();
 
+    private @Nullable Count count;
     private long claimedStampMillis;
     private long nextNanos;
 
-    ClaimSender(int shard, long taker, ObjLongConsumer<Claims> out, long nowNanos) {
+    ClaimSender(int shard, long taker, Executor counter, ObjLongConsumer<Claims> out, long nowNanos) {
         this.shard = shard;
         this.taker = taker;
+        this.counter = counter;
         this.out = out;
         nextNanos = nowNanos;
     }
@@ -55,37 +67,54 @@ final class ClaimSender {
 
     boolean isDue(long heardStampMillis, boolean anyOverdue, long nowNanos) {
         return (anyOverdue || !withdrawalsByTaker.isEmpty())
+                && count == null
                 && heardStampMillis != 0
                 && claimedStampMillis < heardStampMillis + MOST_LEAD_MILLIS
                 && nowNanos - nextNanos >= 0;
     }
 
     /**
-     * Until {@code knowsInherited}, it leaves standing whatever earlier processes last claimed.
+     * Begins to make claims. Until {@code knowsInherited}, they leave standing whatever earlier processes last claimed.
      *
      * @param mostListed accounts that a message may list, beyond which it only bounds their amounts
      */
-    void send(
-            long stampMillis,
-            Map<Long, Due> byTaker,
-            int mostListed,
-            int format,
-            boolean knowsInherited,
-            long nowNanos) {
-        byTaker.keySet().forEach(each -> withdrawalsByTaker.put(each, WITHDRAWALS));
-        int longest = 0;
-        for (Map.Entry<Long, Integer> each : withdrawalsByTaker.entrySet()) {
-            if (knowsInherited || each.getKey() == taker) {
-                Due due = byTaker.getOrDefault(each.getKey(), Due.NONE);
-                Claims claims = ClaimSummary.of(shard, each.getKey(), stampMillis, due, mostListed, format);
-                longest = Math.max(longest, claims.largest().size());
-                each.setValue(each.getValue() - (claims.isEmpty() ? 1 : 0));
-                out.accept(claims, nowNanos);
-            }
-        }
-        withdrawalsByTaker.values().removeIf(left -> left == 0);
+    void count(long stampMillis, WaitingWins waiting, int mostListed, boolean knowsInherited, long nowNanos) {
+        Set<Long> takers = new LinkedHashSet<>(withdrawalsByTaker.keySet());
+        Supplier<List<Claims>> summarise = () -> {
+            Map<Long, Due> byTaker = waiting.dueByTaker(stampMillis);
+            takers.addAll(byTaker.keySet());
+            return takers.stream()
+                    .filter(each -> knowsInherited || each == taker)
+                    .map(each -> ClaimSummary.of(
+                            shard,
+                            each,
+                            stampMillis,
+                            byTaker.getOrDefault(each, Due.NONE),
+                            mostListed,
+                            waiting.terms.format()))
+                    .toList();
+        };
+        count = new Count(CompletableFuture.supplyAsync(summarise, counter), mostListed, nowNanos);
         claimedStampMillis = stampMillis;
-        long furtherNanos = mostListed < Claims.MOST_LISTED ? SLOW_FURTHER_GAP_NANOS : FURTHER_GAP_NANOS;
-        nextNanos = nowNanos + GAP_NANOS + furtherNanos * longest / mostListed;
+    }
+
+    /** Sends the claims that were begun, if they are ready. */
+    void sendCounted(long nowNanos) {
+        if (count == null || !count.claims.isDone()) {
+            return;
+        }
+        int longest = 0;
+        for (Claims claims : count.claims.join()) {
+            longest = Math.max(longest, claims.largest().size());
+            if (claims.isEmpty()) {
+                withdrawalsByTaker.computeIfPresent(claims.taker(), (_, left) -> left > 1 ? left - 1 : null);
+            } else {
+                withdrawalsByTaker.put(claims.taker(), WITHDRAWALS);
+            }
+            out.accept(claims, nowNanos);
+        }
+        long furtherNanos = count.mostListed < Claims.MOST_LISTED ? SLOW_FURTHER_GAP_NANOS : FURTHER_GAP_NANOS;
+        nextNanos = count.sinceNanos + GAP_NANOS + furtherNanos * longest / count.mostListed;
+        count = null;
     }
 }

@@ -20,9 +20,6 @@ import org.tamberlane.escrow.wire.PackedNotices;
 
 /** One count, by taker, of the uncommitted wins up to some stamp. */
 final class DueWins {
-    /** For wins that have been in no count yet. */
-    static final long UNCOUNTED = -1;
-
     /** Periods close in steps, and a stamp is ahead of ledger time. */
     private static final long CLOSING_MARGIN_MILLIS = 10_000;
 
@@ -85,16 +82,10 @@ final class DueWins {
         stopsAtFirst = true;
     }
 
-    /**
-     * Counts a batch, but for the wins whose money had lapsed before they were first counted. Those could only keep the
-     * money of other bids.
-     *
-     * @param fromMillis what this returned for the batch before, or {@link #UNCOUNTED}
-     */
-    long count(PackedNotices wins, long fromMillis) {
-        long unlapsedMillis = fromMillis == UNCOUNTED ? openFromMillis : fromMillis;
+    /** Counts a batch's wins from this stamp on. */
+    void count(PackedNotices wins, long fromMillis) {
         for (win.over(wins); !isDone() && wins.oldestStampMillis() <= dueMillis && win.next(); ) {
-            if (win.stampMillis() >= unlapsedMillis
+            if (win.stampMillis() >= fromMillis
                     && win.stampMillis() <= dueMillis
                     && counted.add(new Win(win.taker(), win.lease(), win.thread(), win.number()))) {
                 Due due = of(win.taker());
@@ -108,7 +99,6 @@ final class DueWins {
                 }
             }
         }
-        return unlapsedMillis;
     }
 
     /** Counts wins that are known only by their sums, whether or not they are due. */

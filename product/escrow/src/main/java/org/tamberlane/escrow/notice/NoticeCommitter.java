@@ -11,7 +11,6 @@ import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.PackedNotices;
 
@@ -96,7 +95,7 @@ public final class NoticeCommitter {
         forwarder = new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (1L << 40), nowNanos);
         throttle = new BidThrottle(nowNanos);
         repeater = new ClaimRepeater(outbox);
-        claims = new ClaimSender(shard, taker, repeater::add, nowNanos);
+        claims = new ClaimSender(shard, taker, disk.counter(), repeater::add, nowNanos);
     }
 
     /** It takes any win, so the caller must hold further ones back while it {@link #isFull}. */
@@ -138,6 +137,7 @@ public final class NoticeCommitter {
         if (claiming) {
             claim(custody.takenStampMillis(), overdue, terms);
         }
+        claims.sendCounted(nowNanos);
     }
 
     /** Call it after each tick, with the broker that brought the newest stamp. */
@@ -199,7 +199,7 @@ public final class NoticeCommitter {
             taken += batch.senders().size();
             recent.add(batch.notices(), tickNanos);
             if (overloaded) {
-                keep(batch.notices(), batch.senders(), DueWins.UNCOUNTED);
+                keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED);
             } else {
                 wins.add(batch, tickNanos);
             }
@@ -240,27 +240,14 @@ public final class NoticeCommitter {
 
     /** Claims share the log with the wins, so they are kept short while the ledger is behind with those. */
     private void claim(long stampMillis, boolean overdue, LedgerTerms terms) {
-        DueWins due = DueWins.nearlyDue(stampMillis, terms);
-        boolean claimsAll = terms.format() >= Format.LONG_CLAIMS;
-        if (claimsAll) {
-            due.stopAtFirst();
-        }
+        var waiting = new WaitingWins(terms);
         if (overdue) {
-            countInto(due);
-        }
-        if (!due.byTaker().isEmpty() && claimsAll) {
-            // Should this process be lost, its claims outlast every win's window.
-            due = DueWins.all(terms);
-            countInto(due);
+            pending.addTo(waiting);
+            wins.addTo(waiting);
         }
         int perSecond = Math.min(wins.sender.perSecondIfSlow(tickNanos), forwarder.perSecondIfSlow(tickNanos));
         int mostListed = Math.clamp(perSecond / WINS_A_SECOND_PER_LISTED, LEAST_LISTED, Claims.MOST_LISTED);
-        claims.send(stampMillis, due.byTaker(), mostListed, terms.format(), pending.knowsInherited(), tickNanos);
-    }
-
-    private void countInto(DueWins due) {
-        pending.countInto(due);
-        wins.countInto(due);
+        claims.count(stampMillis, waiting, mostListed, pending.knowsInherited(), tickNanos);
     }
 
     /** A spool in the first format names no taker, so its wins are claimed under the number after this process's. */

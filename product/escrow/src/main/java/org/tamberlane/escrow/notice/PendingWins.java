@@ -2,23 +2,19 @@ package org.tamberlane.escrow.notice;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.PackedNotices;
 
@@ -65,6 +61,9 @@ final class PendingWins {
         final ArrayDeque<Batch> unsent = new ArrayDeque<>();
         Known known;
         int wins;
+        /** Of the wins that were summed, while it is known by its sums. */
+        long sumOfDigests;
+
         int failedReads;
         long readAfterNanos;
 
@@ -105,7 +104,7 @@ final class PendingWins {
     private final SequencedSet<Batch> unsavedAndUnsent = new LinkedHashSet<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Segment> segments = new LinkedHashSet<>();
-    private final Map<Long, Map<AccountId, Long>> sumsByTaker = new LinkedHashMap<>();
+    private final SpooledSums sums;
     private @Nullable Segment open;
     private long lastSegment;
     private long lastPosition;
@@ -122,6 +121,7 @@ final class PendingWins {
     /** @param mostRemembered wins that may stay in memory although they are on disk */
     PendingWins(SpoolDisk disk, UnaryOperator<Notice> asForwarded, int mostRemembered, long nowNanos) {
         this.disk = disk;
+        sums = new SpooledSums(disk.counter());
         this.asForwarded = asForwarded;
         this.mostRemembered = mostRemembered;
         for (; unreadSegments < disk.inherited(); unreadSegments++) {
@@ -190,10 +190,10 @@ final class PendingWins {
         }
     }
 
-    void countInto(DueWins due) {
-        sumsByTaker.forEach(due::count);
-        segments.forEach(segment -> segment.batches.forEach(batch -> countInto(due, batch)));
-        unsaved.forEach(batch -> countInto(due, batch));
+    void addTo(WaitingWins waiting) {
+        waiting.add(sums);
+        segments.forEach(segment -> segment.batches.forEach(batch -> addTo(waiting, batch)));
+        unsaved.forEach(batch -> addTo(waiting, batch));
     }
 
     boolean isEmpty() {
@@ -225,8 +225,8 @@ final class PendingWins {
         return !leftToDisk.contains(content.digest()) && contents.add(content);
     }
 
-    private static void countInto(DueWins due, Batch batch) {
-        batch.claimFromMillis = due.count(batch.wins, batch.claimFromMillis);
+    private static void addTo(WaitingWins waiting, Batch batch) {
+        batch.claimFromMillis = waiting.add(batch.wins, batch.claimFromMillis);
     }
 
     private void forget(Batch batch) {
@@ -319,20 +319,15 @@ final class PendingWins {
             var digests = new LongArrayList();
             for (Batch batch : segment.batches) {
                 forget(batch);
-                for (Notice win : batch.wins.unpack()) {
-                    digests.add(Content.of(win).digest());
-                    sumsOf(win).merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum);
-                }
+                batch.wins.unpack().forEach(win -> digests.add(Content.of(win).digest()));
+                sums.add(batch.wins);
             }
+            segment.sumOfDigests = digests.longStream().sum();
             leftToDisk.add(segment.number, digests.toLongArray());
             segment.batches.clear();
             segment.unsent.clear();
             segment.known = Known.BY_SUMS;
         }
-    }
-
-    private Map<AccountId, Long> sumsOf(Notice win) {
-        return sumsByTaker.computeIfAbsent(win.custody().taker(), _ -> new HashMap<>());
     }
 
     /** Reads all that was inherited, so that it can be claimed, and after that each segment whose turn has come. */
@@ -368,14 +363,13 @@ final class PendingWins {
                 .filter(win -> distinct.add(Content.of(win)))
                 .toList();
         contents.addAll(distinct);
-        leftToDisk.remove(segment.number);
         wins.stream()
                 .gather(Gatherers.windowFixed(Intake.MOST_IN_BATCH))
                 .forEach(part -> remember(new Batch(part, 0, 0), segment, true));
         boolean wasSummed = segment.known == Known.BY_SUMS;
         segment.known = Known.IN_FULL;
         if (wasSummed) {
-            takeOutOfSums(wins);
+            takeOutOfSums(segment, wins);
         } else {
             unreadSegments--;
             leaveToDiskIfTooMany(segment);
@@ -383,14 +377,20 @@ final class PendingWins {
         removeIfDone(segment);
     }
 
-    private void takeOutOfSums(List<Notice> wins) {
-        for (Notice win : wins) {
-            long nanoUsd = win.bid().reservedNanoUsd();
-            sumsOf(win).computeIfPresent(AccountId.of(win.bid()), (_, sum) -> sum > nanoUsd ? sum - nanoUsd : null);
+    /** A file can give more than was summed: wins that were on record, part of a refused append, or a mended block. */
+    private void takeOutOfSums(Segment segment, List<Notice> wins) {
+        long[] remembered = leftToDisk.remove(segment.number);
+        if (wins.stream().mapToLong(win -> Content.of(win).digest()).sum() == segment.sumOfDigests) {
+            sums.remove(wins);
+        } else {
+            var summed = new LongOpenHashSet(remembered);
+            sums.remove(wins.stream()
+                    .filter(win -> summed.contains(Content.of(win).digest()))
+                    .toList());
         }
         // A damaged file gives back less than was summed.
-        if (segments.stream().noneMatch(segment -> segment.known == Known.BY_SUMS)) {
-            sumsByTaker.clear();
+        if (segments.stream().noneMatch(each -> each.known == Known.BY_SUMS)) {
+            sums.clear();
         }
     }
 }

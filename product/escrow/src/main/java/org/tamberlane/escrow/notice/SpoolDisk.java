@@ -2,6 +2,7 @@ package org.tamberlane.escrow.notice;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.tamberlane.escrow.message.Notice;
 
 /**
@@ -36,4 +37,9 @@ public interface SpoolDisk {
     void jot(long page, List<Notice> wins);
 
     void removePage(long page);
+
+    /** Runs its tasks in order. They add up waiting wins, which takes too long for the thread that renews leases. */
+    default Executor counter() {
+        return Runnable::run;
+    }
 }

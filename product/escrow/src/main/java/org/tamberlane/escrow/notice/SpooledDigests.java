@@ -2,6 +2,7 @@ package org.tamberlane.escrow.notice;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 
 /**
@@ -29,12 +30,12 @@ final class SpooledDigests {
         }
     }
 
-    void remove(long segment) {
-        long[] digests = bySegment.remove(segment);
-        if (digests != null) {
-            for (long digest : digests) {
-                all.remove(digest);
-            }
+    /** Returns the segment's digests, or none if they have been forgotten. */
+    long[] remove(long segment) {
+        long[] digests = Objects.requireNonNullElse(bySegment.remove(segment), new long[0]);
+        for (long digest : digests) {
+            all.remove(digest);
         }
+        return digests;
     }
 }

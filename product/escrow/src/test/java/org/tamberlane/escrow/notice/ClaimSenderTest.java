@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ class ClaimSenderTest {
     private final List<Claims> sent = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Notices> batches = new ArrayList<>();
+    private final Set<Long> saved = new HashSet<>();
     private ModelDisk disk = new ModelDisk(8_000, List.of());
     private NoticeCommitter committer = start();
     private boolean diskWorks = true;
@@ -138,6 +141,60 @@ class ClaimSenderTest {
         assertThat(sent.getLast().isEmpty()).isTrue();
     }
 
+    /** The newest wins go first while the disk stalls, so a file gets some that are on record before it is summed. */
+    @Test
+    void winsThatAreKnownOnlyByTheirSumsStayClaimedThoughAnotherFileHoldsMoreThanWasSummed() {
+        closingBeforeMillis = 950_000;
+        int count = 0;
+        for (int round = 0; round < 4; round++) {
+            take(wins(count, count += 50_000));
+            passTime(3_000);
+        }
+        diskWorks = false;
+        take(wins(count, count += 20_000));
+        passTime(3_000);
+        passTime(5_000);
+        acknowledge();
+        passTime(10);
+        acknowledge();
+        diskWorks = true;
+        disk.work();
+        for (int round = 0; round < 3; round++) {
+            take(wins(count, count += 8_000));
+            passTime(3_000);
+        }
+
+        while (saved.size() < count) {
+            sent.clear();
+            passTime(3_000);
+            assertThat(sent.getLast().largest().stream()
+                            .mapToLong(Claim::nanoUsd)
+                            .sum())
+                    .isGreaterThanOrEqualTo(105L * (count - saved.size()));
+            // No more than a file's worth, so that each state is seen.
+            acknowledge(8_000);
+        }
+    }
+
+    @Test
+    void countingIsLeftToAnotherThreadAndItsClaimsKeepTheStampOfItsStart() {
+        closingBeforeMillis = 950_000;
+        disk.holdsWorkAside = true;
+        take(wins(0, 2));
+        tickAt(1_000);
+        take(wins(2, 3));
+        tickAt(2_000);
+        assertThat(sent).isEmpty();
+
+        disk.workAside();
+        tickAt(2_010);
+        Claims claims = sent.getFirst();
+        assertThat(claims.largest()).extracting(Claim::nanoUsd).containsExactly(210L);
+        assertThat(batches.stream().flatMap(batch -> batch.notices().stream()))
+                .allMatch(win -> win.custody().takenStampMillis() < claims.stampMillis()
+                        == win.bid().number() < 2);
+    }
+
     @Test
     void anEarlierProcessesClaimsAreReplacedOnlyOnceItsWholeSpoolIsRead() {
         disk = new ModelDisk(8_000, List.of(List.of(win(1, 5, 600_000).in(new Custody(3, 600_000, true)))));
@@ -168,12 +225,22 @@ class ClaimSenderTest {
         tickAt(nowNanos / Terms.NANOS_PER_MILLI);
     }
 
+    private void passTime(long millis) {
+        tickAt(nowNanos / Terms.NANOS_PER_MILLI + millis);
+    }
+
     private void acknowledge() {
-        for (Notices batch : batches) {
+        acknowledge(Integer.MAX_VALUE);
+    }
+
+    private void acknowledge(int most) {
+        for (int left = most; left > 0 && !batches.isEmpty(); ) {
+            Notices batch = batches.removeFirst();
+            left -= batch.notices().size();
+            batch.notices().forEach(win -> saved.add(win.bid().number()));
             var receipts = Collections.nCopies(batch.notices().size(), Receipt.SAVED);
             committer.receive(new Message.Receipts(0, batch.batch(), receipts), nowNanos + 1);
         }
-        batches.clear();
     }
 
     private void tickAt(long millis) {
@@ -186,6 +253,12 @@ class ClaimSenderTest {
         if (diskWorks) {
             disk.work();
         }
+    }
+
+    private static List<Notice> wins(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(number -> win(number, 5, 900_000))
+                .toList();
     }
 
     /** It reserved 100 more than its campaign's number. */

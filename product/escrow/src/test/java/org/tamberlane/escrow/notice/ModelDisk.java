@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
 
@@ -15,6 +16,8 @@ final class ModelDisk implements SpoolDisk {
     final Map<Long, List<Notice>> segments = new TreeMap<>();
     final Map<Long, List<Notice>> pages = new TreeMap<>();
     boolean full;
+    boolean holdsWorkAside;
+    private final ArrayDeque<Runnable> aside = new ArrayDeque<>();
     private final int inherited;
     private final int segmentWins;
     private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
@@ -40,6 +43,22 @@ final class ModelDisk implements SpoolDisk {
         while (!calls.isEmpty()) {
             calls.remove().run();
         }
+    }
+
+    void workAside() {
+        while (!aside.isEmpty()) {
+            aside.remove().run();
+        }
+    }
+
+    @Override
+    public Executor counter() {
+        return task -> {
+            aside.add(task);
+            if (!holdsWorkAside) {
+                workAside();
+            }
+        };
     }
 
     @Override
