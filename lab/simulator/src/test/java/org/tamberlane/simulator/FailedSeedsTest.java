@@ -34,6 +34,8 @@ class FailedSeedsTest {
         "830170331864, short claims named no bids",
         "830170890207, short claims kept money under every lease",
         "940170460501, short claims kept too much",
+        "940170340645, a starved log stood idle while spools forwarded repeats",
+        "940170660168, a starved log stood idle while spools forwarded repeats",
         "149010226578426, the model made an edit that had been queued in a frozen node",
         "55096601847673, the model wrote such an edit though it had changed nothing",
         "55096601834056, a plan fell below zero and its entry could not be read",
@@ -51,11 +53,9 @@ class FailedSeedsTest {
      */
     @ParameterizedTest(name = "{0}: {1}")
     @CsvSource({
-        "940170340645, under overload the ledger committed",
-        "940170660168, under overload the ledger committed",
         "55096601837696, still holds",
         "55096601856366, still holds",
-        "186327310378804, had no permit or no money"
+        "186327310378804, under overload the ledger committed"
     })
     void failsOnlyAsIsKnown(long seed, String symptom) {
         assertNoFailureBut(symptom, Simulation.run(Simulation.Plan.ANY, seed, _ -> {}));

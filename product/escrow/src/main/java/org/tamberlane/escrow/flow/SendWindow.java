@@ -97,6 +97,10 @@ public final class SendWindow {
         }
     }
 
+    public void shrink(int items) {
+        size = Math.max(1, size - items);
+    }
+
     /** After an outage every sender has a backlog, and leases are being filled on the same links. */
     public void restart() {
         size = Math.min(size, FIRST);

@@ -27,6 +27,9 @@ final class BidThrottle {
     /** Once nothing queues and nothing is pending. */
     private static final double CALM_RELEASE_PER_SECOND = 0.3;
 
+    /** Down to {@link #MOST_LASTING}, once nothing queues and the spool has mostly repeats, which leave the log idle. */
+    private static final double IDLE_RELEASE_PER_SECOND = 1.5;
+
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
 
@@ -63,6 +66,7 @@ final class BidThrottle {
     private long progressNanos;
     private long silenceEndedNanos;
     private long retriesUntilNanos;
+    private long spooledRepeatsUntilNanos;
     private long refusingUntilNanos;
     private long stampMillis;
     private long heardNanos;
@@ -73,6 +77,7 @@ final class BidThrottle {
         lastNanos = nowNanos;
         silenceEndedNanos = nowNanos;
         retriesUntilNanos = nowNanos;
+        spooledRepeatsUntilNanos = nowNanos;
         refusingUntilNanos = nowNanos;
         heardNanos = nowNanos - NoticeSender.STALL_NANOS;
         workingSinceNanos = heardNanos;
@@ -111,6 +116,13 @@ final class BidThrottle {
         latestWaitSeconds = seconds * shareOfNewWins();
     }
 
+    /** Takes the receipts for pending wins. An exchange that retries leaves a copy of each win in many spools. */
+    void forwarded(Receipts answer) {
+        if (2 * answer.repeats() > answer.receipts().size()) {
+            spooledRepeatsUntilNanos = lastNanos + RETRIES_NANOS;
+        }
+    }
+
     /** Wins are going to the disk unsent, so the waits of the others say too little. */
     void overflowed() {
         latestWaitSeconds = Math.max(latestWaitSeconds, (HARMLESS_SECONDS + STEP_SECONDS) * shareOfNewWins());
@@ -147,9 +159,7 @@ final class BidThrottle {
         // New wins go first, so pending ones get on only while no new ones queue.
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
-                ? -(lasting <= MOST_LASTING && (behind || anyPending || waitSeconds >= UNQUEUED_SECONDS)
-                        ? RELEASE_PER_SECOND
-                        : CALM_RELEASE_PER_SECOND)
+                ? -releasePerSecond(anyPending)
                 : (waitSeconds - aimedSeconds)
                         / STEP_SECONDS
                         / SETTLING_SECONDS
@@ -157,5 +167,15 @@ final class BidThrottle {
         double most = refusing ? MOST_LASTING_WHILE_REFUSING : Math.max(MOST_LASTING, lasting);
         lasting = Math.clamp(lasting + change * seconds, 0, most);
         return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
+    }
+
+    private double releasePerSecond(boolean anyPending) {
+        boolean idle = !behind && lastNanos - spooledRepeatsUntilNanos < 0;
+        if (lasting > MOST_LASTING) {
+            return idle ? IDLE_RELEASE_PER_SECOND : CALM_RELEASE_PER_SECOND;
+        }
+        return !idle && (behind || anyPending || waitSeconds >= UNQUEUED_SECONDS)
+                ? RELEASE_PER_SECOND
+                : CALM_RELEASE_PER_SECOND;
     }
 }

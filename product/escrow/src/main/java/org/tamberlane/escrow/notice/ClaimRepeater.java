@@ -16,8 +16,11 @@ public final class ClaimRepeater {
     private static final long GAP_NANOS = 100 * Terms.NANOS_PER_MILLI;
     private static final long GAP_PER_ITEM_NANOS = 2 * Terms.NANOS_PER_MILLI;
 
-    /** While the ledger is answering and behind, copies would only take its time. */
+    /** While the ledger is answering and behind, or lately was, copies would only take its time. */
     private static final long BEHIND_GAP_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
+
+    /** For so long after the ledger was behind, its queue may only have moved into its links. */
+    private static final long LULL_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
 
     /** A stamp that moves this far at once ends a silence, in which all may have been lost. */
     private static final long SILENCE_MILLIS = 500;
@@ -53,6 +56,8 @@ public final class ClaimRepeater {
     private int items;
     private String lastPeer = "";
     private long lastStampMillis;
+    private boolean slow;
+    private long behindNanos;
 
     public ClaimRepeater(Outbox outbox) {
         this.outbox = outbox;
@@ -70,8 +75,9 @@ public final class ClaimRepeater {
 
     /** @param stampMillis the newest that has come from the ledger */
     public void tick(String peer, long stampMillis, boolean ledgerIsBehind, long nowNanos) {
-        boolean mayHaveLost =
-                (!peer.equals(lastPeer) && !ledgerIsBehind) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
+        behindNanos = ledgerIsBehind ? nowNanos : behindNanos;
+        slow = ledgerIsBehind || (slow && nowNanos - behindNanos < LULL_NANOS);
+        boolean mayHaveLost = (!peer.equals(lastPeer) && !slow) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
         lastPeer = peer;
         lastStampMillis = stampMillis;
         if (byTaker.isEmpty()) {
@@ -85,9 +91,8 @@ public final class ClaimRepeater {
             if (!done && sent < ITEMS_PER_TICK && nowNanos - held.dueNanos >= 0) {
                 outbox.send(peer, claims);
                 sent += claims.size();
-                held.dueNanos = nowNanos
-                        + (ledgerIsBehind ? BEHIND_GAP_NANOS : GAP_NANOS)
-                        + (claims.size() - 1) * GAP_PER_ITEM_NANOS;
+                held.dueNanos =
+                        nowNanos + (slow ? BEHIND_GAP_NANOS : GAP_NANOS) + (claims.size() - 1) * GAP_PER_ITEM_NANOS;
                 byTaker.putLast(claims.taker(), held);
                 // A withdrawal is made anew several times, and costs only time if it is lost.
                 done = claims.isEmpty();

@@ -155,6 +155,7 @@ public final class NoticeCommitter {
         var _ = losses.receive(receipts, nowNanos);
         List<PendingWins.Batch> forwarded = forwarder.receive(receipts, nowNanos);
         if (forwarded != null) {
+            throttle.forwarded(receipts);
             forwarded.forEach(pending::committed);
         }
         recount();

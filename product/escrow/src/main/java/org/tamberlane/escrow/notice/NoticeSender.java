@@ -141,6 +141,10 @@ public final class NoticeSender<T> {
                 sent.underWayThen = ahead + sent.size();
             }
             if (ahead < window.size() && (!sent.peer.equals(peer) || seemsLost(sent, nowNanos))) {
+                if (!sent.peer.equals(peer) && isSlow(nowNanos)) {
+                    // The first copies may fill the leader's link, and so have caused this change of way.
+                    window.shrink(sent.size());
+                }
                 transmit(sent, peer, nowNanos);
             }
             ahead += sent.size();
@@ -169,7 +173,11 @@ public final class NoticeSender<T> {
 
     /** The same, if the ledger has said so, and answers have been slow since. The queue may have moved into a link. */
     int perSecondIfSlow(long nowNanos) {
-        return slow && nowNanos - answeredNanos < LINGER_NANOS ? perSecond : Integer.MAX_VALUE;
+        return isSlow(nowNanos) ? perSecond : Integer.MAX_VALUE;
+    }
+
+    private boolean isSlow(long nowNanos) {
+        return slow && nowNanos - answeredNanos < LINGER_NANOS;
     }
 
     /** Whether receipts are coming, however far behind. */

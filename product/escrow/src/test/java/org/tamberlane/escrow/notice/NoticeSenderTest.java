@@ -75,6 +75,20 @@ class NoticeSenderTest {
         assertThat(sent).hasSize(SendWindow.FIRST).startsWith(1_000L);
     }
 
+    @Test
+    void aLedgerThatIsBehindIsNotSentAWholeWindowAgainAtEachChangeOfWay() {
+        while (sender.hasRoom()) {
+            sender.send(ONE_WIN, "", "a", 0);
+        }
+        var _ = sender.receive(new Message.Receipts(0, 1, List.of(Receipt.SAVED), 0, true, 0), 100 * MILLIS);
+        sent.clear();
+        for (String way : List.of("b", "c", "d", "e", "f")) {
+            sender.repeat(way, 200 * MILLIS);
+        }
+
+        assertThat(sent).hasSizeBetween(SendWindow.FIRST / 2, SendWindow.FIRST);
+    }
+
     private void answer(long batch, long atMillis) {
         var _ = sender.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)), atMillis * MILLIS);
         sender.repeat("a", atMillis * MILLIS);
