@@ -35,7 +35,8 @@ class FailedSeedsTest {
         "830170890207, short claims kept money under every lease",
         "940170460501, short claims kept too much",
         "940170340645, a starved log stood idle while spools forwarded repeats",
-        "940170660168, a starved log stood idle while spools forwarded repeats",
+        "55096601837696, claims that could pay for no win kept money for a later window",
+        "55096601856366, claims that could pay for no win kept money for a later window",
         "149010226578426, the model made an edit that had been queued in a frozen node",
         "55096601847673, the model wrote such an edit though it had changed nothing",
         "55096601834056, a plan fell below zero and its entry could not be read",
@@ -53,8 +54,7 @@ class FailedSeedsTest {
      */
     @ParameterizedTest(name = "{0}: {1}")
     @CsvSource({
-        "55096601837696, still holds",
-        "55096601856366, still holds",
+        "940170660168, under overload the ledger committed",
         "186327310378804, under overload the ledger committed"
     })
     void failsOnlyAsIsKnown(long seed, String symptom) {

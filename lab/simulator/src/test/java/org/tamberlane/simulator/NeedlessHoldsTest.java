@@ -157,6 +157,28 @@ class NeedlessHoldsTest {
         assertThat(heldNanoUsd("sale")).isZero();
     }
 
+    /** Claims can't pay for a period that closed before they began, and they stand for the window of their own time. */
+    @Test
+    void aWinWhoseMoneyHasLapsedKeepsNoOtherBidsMoney() {
+        start(new Geography(List.of(List.of(0)), 1, List.of(0, 0)), 1);
+        BidderNode taker = world.bidders().getFirst();
+        put("sale", 1, Campaign.Status.ACTIVE);
+        world.scheduler().runFor(5_000);
+        world.network().addFilter((_, _, message) -> message instanceof Message.Notices);
+        win(taker, Objects.requireNonNull(taker.bid("sale")));
+        world.scheduler().runFor(3_000);
+        taker.crash();
+        world.scheduler().runFor(60_000);
+
+        assertThat(world.bidders().getLast().bid("sale")).isNotNull();
+        put("sale", 1, Campaign.Status.PAUSED);
+        world.scheduler().runFor(3_000);
+        taker.start();
+        world.scheduler().runFor(30_000);
+
+        assertThat(heldNanoUsd("sale")).isZero();
+    }
+
     private void start(Geography geography, long seed) {
         long noonMillis = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
         var settings = new BooksSettings(Duration.ofSeconds(10), Duration.ofHours(1));

@@ -57,11 +57,11 @@ final class NoticeMutants {
                         .under(Fault.TURN_AWAY_NOTICES, Fault.SPOOL_DISK),
                 new Mutant(
                                 "a claim keeps nothing for a win that is on record",
-                                new Edit("books/leader/NeededClaims", "if (state.isSettled(bid))", "if (false)"))
+                                new Edit("books/leader/NeededClaims", "state.isSettled(bid) ||", ""))
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "a win that is not on record stays claimed",
-                                new Edit("books/leader/NeededClaims", "if (state.isSettled(bid))", "if (true)"))
+                                new Edit("books/leader/NeededClaims", "state.isSettled(bid) ||", "true ||"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "no more notices are under way than the next step can take",

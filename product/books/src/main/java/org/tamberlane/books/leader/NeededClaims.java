@@ -48,8 +48,9 @@ final class NeededClaims {
     }
 
     /**
-     * Leaves out the campaigns that don't exist, and the wins that are on record, as one is if its exchange has repeated
-     * it at another bidder. An account stays listed, so that the claims have stood without a break.
+     * Leaves out the campaigns that don't exist, the wins that these claims can't pay for, and those that are on record, as
+     * one is if its exchange has repeated it at another bidder. An account stays listed, so that the claims have stood
+     * without a break.
      */
     private Claims cutDown(Claims claims) {
         List<Claim> largest = new ArrayList<>(claims.largest());
@@ -59,7 +60,7 @@ final class NeededClaims {
             placesByStamp.computeIfAbsent(claim.account(), _ -> new TreeMap<>()).put(claim.fromStampMillis(), place);
         }
         for (Bid bid : claims.bids()) {
-            if (state.isSettled(bid)) {
+            if (state.isSettled(bid) || state.isTooLateToClaim(claims.taker(), bid)) {
                 var place = placesByStamp
                         .getOrDefault(AccountId.of(bid), Collections.emptyNavigableMap())
                         .floorEntry(bid.stampMillis());

@@ -178,6 +178,20 @@ final class Claimants {
         return closing != null && notice.takenStampMillis() < closing.getValue();
     }
 
+    /** Whether this stamp's period closed while no claims of this taker stood, so that none can ever pay for its wins. */
+    boolean isTooLate(long taker, long stampMillis) {
+        long period = Timeline.periodOf(stampMillis);
+        if (timeline.isOpen(period) || timeline.restoreWait.isOn()) {
+            return false;
+        }
+        Claimant claimant = byTaker.get(taker);
+        if (claimant == null || period < claimant.sincePeriod) {
+            return true;
+        }
+        Map.Entry<Long, Long> closing = claimant.stampByClosing.higherEntry(period);
+        return closing != null && closing.getValue() == 0;
+    }
+
     /** No win of an older stamp can be paid from held money. */
     long oldestStampMillis() {
         long oldestPeriod = Math.min(oldestClaimedPeriod(), silent.oldestPeriod());

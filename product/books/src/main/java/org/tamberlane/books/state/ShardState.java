@@ -305,6 +305,11 @@ public final class ShardState {
         return outcomes.isSettled(asked.set(new Notice(Notice.Kind.WIN, bid, 0, 0)));
     }
 
+    /** Whether this bid's money had lapsed before the taker's claims began. */
+    public boolean isTooLateToClaim(long taker, Bid bid) {
+        return claimants.isTooLate(taker, bid.stampMillis());
+    }
+
     /** What a search of the win log that begins now puts in {@link Finding#asOf}. */
     public long overdueChanges() {
         return outcomes.recent.overdueChanges();
