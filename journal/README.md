@@ -297,6 +297,8 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-slow-syncs-elect-nobody](bug-slow-syncs-elect-nobody.md) | A ledger went through a term a second without a leader |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
+| [bug-claims-that-cannot-pay](bug-claims-that-cannot-pay.md) | A dead broker's money waited for claims that could not use it |
+| [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
 | [bug-stalled-backup-keeps-lock](bug-stalled-backup-keeps-lock.md) | A backup that stalled on one node's disk kept out all later ones |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |

@@ -37,3 +37,20 @@ We then printed, for each simulated second, what the log and the leader's link w
 - **Repeats in the spools** fill the model's slow link once the retries end, and the log idles. With links ten times as fast, one seed fails in place of five, at 87%.
 
 Repeating claims less often while the link is slow failed seven or eight seeds, and a quarter as many items in their groups changed little. Fewer claims would risk timely wins, which matter more.
+
+## An idle log
+
+Claims were the smaller part after all. Once the retries end, the spools hold mostly copies, which fill the links and give the log nothing. Only new bids can fill it, and their share was rising from under 1%.
+We compared changes on a harder mix: a ledger of under 1,600 a second, ten times that load, and 15 to 40 bidders. Each figure is the mean of 14 or 16 runs, and can be off by a point or two.
+
+| Change | Effect | Kept |
+|---|---|---|
+| A share under 5% rises five times as fast while the ledger is not behind and the spool's receipts are mostly for repeats | From 90.6 to 94.0% | Yes. In a lasting overload the ledger is behind, so bug 36 does not return |
+| Copies of claims stay 2 s apart for 10 s after the ledger was behind | From 90.6 to 91.2% | Yes |
+| A batch that is sent again by another way to a slow ledger shrinks the window | Up to 1,900 copies in 0.25 s had delayed the votes, and so caused the next change of way. The seed that we traced keeps its permits | Yes |
+| Every repeat shrinks the window | About 4 points worse | No |
+| A shorter wait, or slower growth, for the forwarded lane | Worse, or no different | No |
+| Claims stay short through a lull, and repeats don't count towards the rate that sizes them | About 2 points better | No. One spooled repeat then made claims short, and seed 940170460501 kept money for a win that was on record |
+
+Of seeds 0 to 59 one now fails, at 86%. Seed 186327310378804 keeps its permits and commits 81%, and 940170660168 commits 88%. Votes still share a link with notices, so a rarer run may lose a permit.
+The cost is that a lost copy of a claim can wait 2 s for the next, for 10 s longer.
