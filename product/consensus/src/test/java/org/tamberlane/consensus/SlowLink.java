@@ -10,18 +10,23 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Relays connections to a local port. Like a tunnel, it buffers megabytes of each, and passes them on at its own pace. */
 final class SlowLink implements AutoCloseable {
     private static final int PIECE_BYTES = 16 << 10;
     private static final int BUFFERED_PIECES = 256;
-    private static final int PIECE_MILLIS = 30;
     private static final int TRANSFER_BYTES = 1 << 20;
 
     /** Connections that have been sent a megabyte. */
     final AtomicInteger transfers = new AtomicInteger();
 
+    /** What all connections have been sent. */
+    final AtomicLong bytes = new AtomicLong();
+
     volatile boolean isSlow;
+    volatile int pieceMillis = 30;
+    private volatile List<Socket> stalled = List.of();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
 
@@ -44,6 +49,16 @@ final class SlowLink implements AutoCloseable {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
+    /** The connections that are open now pass nothing on. New ones work. */
+    void stall() {
+        stalled = List.copyOf(sockets);
+    }
+
+    void resume() {
+        stalled = List.of();
+        isSlow = false;
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
@@ -60,13 +75,17 @@ final class SlowLink implements AutoCloseable {
             Thread writer = start(caller, () -> {
                 while (true) {
                     byte[] piece = pieces.take();
+                    while (stalled.contains(caller)) {
+                        Thread.sleep(10);
+                    }
                     callee.getOutputStream().write(piece);
-                    Thread.sleep(isSlow ? (long) PIECE_MILLIS * piece.length / PIECE_BYTES : 0);
+                    Thread.sleep(isSlow ? (long) pieceMillis * piece.length / PIECE_BYTES : 0);
                 }
             });
             try {
                 byte[] piece = new byte[PIECE_BYTES];
                 for (int length; (length = caller.getInputStream().read(piece)) >= 0; total += length) {
+                    bytes.addAndGet(length);
                     pieces.put(Arrays.copyOf(piece, length));
                     if (total < TRANSFER_BYTES && total + length >= TRANSFER_BYTES) {
                         transfers.incrementAndGet();

@@ -145,6 +145,11 @@ final class TestCluster implements AutoCloseable {
         return replicas.get(name).isCutOffFrom(List.of(ALL));
     }
 
+    /** Has the leader probe a peer now. */
+    void doubt(String peer) {
+        replicas.get(leader()).doubt(peer);
+    }
+
     Numbers state(String name) {
         return states.get(name);
     }

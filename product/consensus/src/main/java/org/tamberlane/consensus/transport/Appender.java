@@ -51,7 +51,7 @@ final class Appender extends LogAppenderBase {
     /** Unless one entry is larger. The answers then show that a slow link works. */
     private static final int MOST_BYTES_AT_ONCE = 1 << 20;
 
-    /** With this much on its way, a probe may time out behind it. */
+    /** With this much on its way, a stalled connection is given longer. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
     /** With the largest append, less than a follower queues for its disk, so that its Raft thread never waits. */
@@ -355,14 +355,8 @@ final class Appender extends LogAppenderBase {
         setUnansweredBytes(0);
     }
 
-    /** Sending more to a connection that is already full does not show that it works. */
     private void setUnansweredBytes(long bytes) {
-        boolean wasTransferring = unansweredBytes >= TRANSFER_BYTES;
-        if (bytes >= TRANSFER_BYTES && (!wasTransferring || bytes < unansweredBytes)) {
-            peer.onChunk();
-        } else if (bytes < TRANSFER_BYTES && wasTransferring) {
-            peer.onTransferEnd();
-        }
+        peer.setTransferring(this, bytes >= TRANSFER_BYTES);
         unansweredBytes = bytes;
     }
 

@@ -1,7 +1,9 @@
 package org.tamberlane.consensus.transport;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
@@ -16,40 +18,50 @@ import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelFactory;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
 import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.ReflectiveChannelFactory;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.SocketChannel;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
 
 /** The connections to another replica, whose answers arrive on the Raft thread. Safe for any thread. */
 final class Peer {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
-    /** A chunk takes less even at 40 KB a second. */
-    private static final Duration CHUNK_LIMIT = Duration.ofSeconds(30);
+
+    /** A new dial loses what is on its way, so a transfer is worth waiting out a stall for. */
+    private static final Duration TRANSFER_STALL = Duration.ofSeconds(30);
 
     private final Strain strain;
+    private final Set<Object> transfers = ConcurrentHashMap.newKeySet();
     private final NettyChannelBuilder dialling;
+    private final ChannelFactory<SocketChannel> sockets;
     private volatile ManagedChannel main;
 
     /** Heartbeats have a connection of their own, so that they wait behind no large entry. */
     private volatile ManagedChannel heartbeats;
 
-    private volatile long chunkNanos = System.nanoTime() - CHUNK_LIMIT.toNanos();
+    /** When the main connection last brought anything, such as {@link Receipts}. */
+    private volatile long heardNanos = System.nanoTime() - TRANSFER_STALL.toNanos();
+
     private boolean closed;
 
     Peer(String address, SslContext tls, EventLoopGroup loop, ClientInterceptor origins, Strain strain) {
         this.strain = strain;
+        sockets = new ReflectiveChannelFactory<>(NettyUtils.getSocketChannelClass(loop));
         dialling = NettyChannelBuilder.forTarget(address)
                 .proxyDetector(_ -> null)
                 .sslContext(tls)
-                .channelType(NettyUtils.getSocketChannelClass(loop))
                 .eventLoopGroup(loop)
                 .directExecutor()
                 .intercept(origins)
                 .disableRetry()
                 // A fixed window, or gRPC would ping the peer after each answer to size it.
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW);
-        main = dialling.build();
-        heartbeats = dialling.build();
+        main = dial(this::watchedSocket);
+        heartbeats = dial(sockets);
     }
 
     Channel main() {
@@ -77,19 +89,19 @@ final class Peer {
         return done.thenApply(_ -> answer.resultNow());
     }
 
-    /** The connection has taken a chunk of a snapshot or of a long stretch of log, or brought the answer to one. */
-    void onChunk() {
-        chunkNanos = System.nanoTime();
+    /** Says whether one sender has a snapshot or much of a log on its way. */
+    void setTransferring(Object sender, boolean isTransferring) {
+        if (isTransferring) {
+            transfers.add(sender);
+        } else {
+            transfers.remove(sender);
+        }
     }
 
-    /** If so, calls may time out behind its chunks although the connection works. */
-    boolean isTransferring() {
-        return System.nanoTime() - chunkNanos < CHUNK_LIMIT.toNanos();
-    }
-
-    /** The transfer has arrived or broken off. */
-    void onTransferEnd() {
-        chunkNanos = System.nanoTime() - CHUNK_LIMIT.toNanos();
+    /** Whether a call that has just timed out may only have waited behind others. */
+    boolean seemsToWork() {
+        Duration patience = transfers.isEmpty() ? CALL_LIMIT : TRANSFER_STALL;
+        return System.nanoTime() - heardNanos < patience.toNanos();
     }
 
     /** Opens the heartbeats' connection ahead of an election, which should not wait for it. */
@@ -102,14 +114,30 @@ final class Peer {
         main.shutdownNow();
         heartbeats.shutdownNow();
         if (!closed) {
-            main = dialling.build();
-            heartbeats = dialling.build();
+            main = dial(this::watchedSocket);
+            heartbeats = dial(sockets);
         }
     }
 
     synchronized void close() {
         closed = true;
         redial();
+    }
+
+    private ManagedChannel dial(ChannelFactory<SocketChannel> factory) {
+        return dialling.channelFactory(factory).build();
+    }
+
+    private SocketChannel watchedSocket() {
+        SocketChannel socket = sockets.newChannel();
+        socket.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                heardNanos = System.nanoTime();
+                context.fireChannelRead(bytes);
+            }
+        });
+        return socket;
     }
 
     private long callLimitMillis() {

@@ -139,7 +139,8 @@ public final class Prober implements AutoCloseable {
             }
             reachable = false;
             boolean timedOut = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
-            if (!closed && (!timedOut || (!connections.isTransferring() && ++timeouts >= TIMEOUTS_BEFORE_REDIAL))) {
+            timeouts = connections.seemsToWork() ? 0 : timeouts + 1;
+            if (!closed && (!timedOut || timeouts >= TIMEOUTS_BEFORE_REDIAL)) {
                 timeouts = 0;
                 connections.redial();
             }

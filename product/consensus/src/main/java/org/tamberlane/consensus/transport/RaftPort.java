@@ -87,6 +87,7 @@ final class RaftPort implements GrpcServices.Customizer {
             public void channelRead(ChannelHandlerContext context, Object accepted) {
                 Channel channel = (Channel) accepted;
                 CompletableFuture<Void> dropped = admit(channel);
+                channel.pipeline().addFirst(new Receipts());
                 context.fireChannelRead(channel);
                 // Only now is it registered. It is closed beneath TLS and HTTP/2, which would wait for the peer.
                 dropped.thenRun(() -> channel.unsafe().close(channel.voidPromise()));

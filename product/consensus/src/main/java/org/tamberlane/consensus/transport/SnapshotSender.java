@@ -18,6 +18,7 @@ final class SnapshotSender {
     static void send(SnapshotInfo snapshot, LogAppender appender, Peer peer)
             throws IOException, InterruptedException, StatusException {
         var call = RaftServerProtocolServiceGrpc.newBlockingV2Stub(peer.main()).installSnapshot();
+        peer.setTransferring(call, true);
         try {
             int chunks = 0;
             for (InstallSnapshotRequestProto chunk :
@@ -27,7 +28,6 @@ final class SnapshotSender {
                     throw new IOException("the snapshot broke off");
                 }
                 chunks++;
-                peer.onChunk();
             }
             for (; chunks > 0; chunks--) {
                 InstallSnapshotReplyProto reply = call.read();
@@ -35,11 +35,10 @@ final class SnapshotSender {
                 if (result != InstallSnapshotResult.SUCCESS && result != InstallSnapshotResult.ALREADY_INSTALLED) {
                     throw new IOException("the follower refused the snapshot: " + result);
                 }
-                peer.onChunk();
             }
         } finally {
             call.cancel("done", null);
-            peer.onTransferEnd();
+            peer.setTransferring(call, false);
         }
     }
 }
