@@ -3,10 +3,12 @@ package org.tamberlane.consensus;
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.NOT_LEADER;
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.consensus.storage.ShardFolder;
 
 /** One real replica, whose peers the test plays. */
 class FollowerTest {
@@ -96,6 +99,30 @@ class FollowerTest {
 
         assertWaitsForDisk(again);
         assertSucceeds(first);
+    }
+
+    @Test
+    void entriesNeedASyncOfTheLogsFolderAndHeartbeatsDoNot() throws Exception {
+        assertSucceeds(b.append(1, null, -1, 10));
+        Path log = new ShardFolder(cluster.disk(SELF), 0).snapshots().resolveSibling("current");
+        Path aside = Files.move(log, log.resolveSibling("aside"));
+        try {
+            assertSucceeds(b.append(1, at(1, 0), -1));
+            assertThatThrownBy(b.append(1, null, -1, 10)::join).hasMessageContaining("current");
+        } finally {
+            Files.move(aside, log);
+        }
+    }
+
+    @Test
+    void aSlowWriteIsRemembered() throws Exception {
+        restartWithStalledDisk();
+        var reply = b.append(1, null, -1, 10);
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).lastIndex() == 0);
+
+        assertWaitsForDisk(reply);
+
+        assertThat(cluster.log(SELF).lastWrite()).isGreaterThan(A_WHILE.dividedBy(2));
     }
 
     @Test

@@ -16,6 +16,7 @@ public final class FolderSync {
     private @Nullable FileTime modified;
     private long firstSeenNanos;
     private boolean settled;
+    private volatile long lastSyncNanos;
 
     public FolderSync(Path folder) {
         this.folder = folder;
@@ -29,9 +30,14 @@ public final class FolderSync {
             settled = false;
         }
         if (!settled) {
-            boolean tickHasPassed = System.nanoTime() - firstSeenNanos > SUSPECT_NANOS;
+            long startNanos = System.nanoTime();
             Durable.sync(folder);
-            settled = tickHasPassed;
+            settled = startNanos - firstSeenNanos > SUSPECT_NANOS;
+            lastSyncNanos = System.nanoTime() - startNanos;
         }
+    }
+
+    Duration lastSync() {
+        return Duration.ofNanos(lastSyncNanos);
     }
 }

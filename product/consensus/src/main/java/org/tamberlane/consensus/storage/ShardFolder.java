@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -149,6 +150,11 @@ public final class ShardFolder implements Gate.Disk {
     /** Makes new log segments and the last vote durable. */
     public void syncLogNames() throws IOException {
         log.syncIfChanged();
+    }
+
+    /** How long {@link #syncLogNames} took when it last had work, as it has for each vote. This never waits. */
+    public Duration lastSync() {
+        return log.lastSync();
     }
 
     public void syncNames() throws IOException {

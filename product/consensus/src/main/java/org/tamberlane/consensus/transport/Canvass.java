@@ -30,15 +30,18 @@ final class Canvass {
         this.division = division;
     }
 
+    Future<RequestVoteReplyProto> ask(RequestVoteRequestProto request, Peer peer) {
+        if (request.getPreVote()) {
+            askedNanos = System.nanoTime();
+        }
+        return peer.requestVote(request);
+    }
+
     /**
      * Empty if the candidacy ends first. Ratis holds up the vote or the append that ends it until its election thread
      * wakes, which a silent peer would leave to the round's time-out.
      */
-    Optional<RequestVoteReplyProto> ask(RequestVoteRequestProto request, Peer peer) throws IOException {
-        if (request.getPreVote()) {
-            askedNanos = System.nanoTime();
-        }
-        Future<RequestVoteReplyProto> answer = peer.requestVote(request);
+    Optional<RequestVoteReplyProto> await(Future<RequestVoteReplyProto> answer) throws IOException {
         try {
             while (division.getInfo().isCandidate()) {
                 try {

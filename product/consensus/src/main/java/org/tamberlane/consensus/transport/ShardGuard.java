@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
@@ -74,7 +75,8 @@ public final class ShardGuard {
         this.division = division;
         this.folder = folder;
         this.strain = strain;
-        StretchedTimeouts.install(division, strain, isCutOff);
+        new StretchedTimeouts(division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync)
+                .installIn(division);
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
         this.gate = new Gate(folder);
@@ -256,8 +258,9 @@ public final class ShardGuard {
             appendedNanos = System.nanoTime();
             heardLeader = true;
             var answer = server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request));
-            return (request.getEntriesCount() == 0 ? answer : writes.onceSynced(request.getLeaderTerm(), answer))
-                    .thenApply(this::durably);
+            boolean isHeartbeat = request.getEntriesCount() == 0;
+            return (isHeartbeat ? answer : writes.onceSynced(request.getLeaderTerm(), answer))
+                    .thenApply(reply -> durably(reply, isHeartbeat));
         } finally {
             appending.readLock().unlock();
         }
@@ -294,15 +297,19 @@ public final class ShardGuard {
         if (request.getPreVote()) {
             boolean mayBeSlow = heardLeader
                     && overdueSilence().toMillis() < division.properties().minRpcTimeoutMs();
-            return mayBeSlow ? refusal : canvass.ask(request, peer).orElse(refusal);
+            return mayBeSlow
+                    ? refusal
+                    : canvass.await(canvass.ask(request, peer)).orElse(refusal);
         }
         candidacy.ask(electionTerm, System.nanoTime());
         // A leader counts itself by the flush index, which is too high while a truncation waits.
         if (!writes.awaitAll(LAST_WRITE)) {
             return refusal;
         }
+        Future<RequestVoteReplyProto> answer = canvass.ask(request, peer);
+        // Its own vote must be durable before any other counts, but the voters can sync theirs meanwhile.
         folder.syncLogNames();
-        RequestVoteReplyProto reply = canvass.ask(request, peer).orElse(refusal);
+        RequestVoteReplyProto reply = canvass.await(answer).orElse(refusal);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
@@ -328,9 +335,12 @@ public final class ShardGuard {
                 .orElseGet(() -> Messages.refusal(probe, 0));
     }
 
-    private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply) {
+    /** The answer to a heartbeat promises nothing, and a leader whose heartbeats waited for slow disks would step down. */
+    private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply, boolean isHeartbeat) {
         try {
-            folder.syncLogNames();
+            if (!isHeartbeat) {
+                folder.syncLogNames();
+            }
             advance();
             return reply;
         } catch (IOException e) {

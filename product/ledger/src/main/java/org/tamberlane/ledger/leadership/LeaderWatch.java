@@ -1,9 +1,11 @@
 package org.tamberlane.ledger.leadership;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,6 +42,9 @@ public final class LeaderWatch {
 
     /** About as long as a candidate's request can take to arrive. */
     private static final Duration ELECTION = Duration.ofMillis(400);
+
+    /** A candidate that takes longer to save its own vote lets the next in line stand. */
+    private static final Duration SAVING = Duration.ofMillis(500);
 
     private static final Duration REPEAT = Duration.ofMillis(50);
 
@@ -144,16 +149,30 @@ public final class LeaderWatch {
 
     private void standInFor(String leader, List<String> line, LeaderSuspicion suspicion) throws InterruptedException {
         LOG.info("Most replicas have lost {}; standing for shard {}", leader, shard);
+        // If its suspicion lapsed before its request arrived, the next in line would stand too.
         try {
-            log.standInFor(leader);
-        } catch (IOException e) {
+            repeatWhileSaving(() -> tell(line, suspicion), () -> {
+                log.standInFor(leader);
+                return null;
+            });
+        } catch (ExecutionException e) {
             LOG.info("Not standing for shard {}: {}", shard, e.getMessage());
             return;
         }
-        // If its suspicion lapsed before its request arrived, the next in line would stand too.
         for (long left = ELECTION.dividedBy(REPEAT); left > 0 && log.status().leader() == null; left--) {
             tell(line, suspicion);
             Thread.sleep(REPEAT);
         }
+    }
+
+    /** Returns when the vote is saved. */
+    static void repeatWhileSaving(Runnable telling, Callable<?> saving)
+            throws ExecutionException, InterruptedException {
+        var saved = new FutureTask<>(saving);
+        Thread saver = Thread.startVirtualThread(saved);
+        for (long left = SAVING.dividedBy(REPEAT); left > 0 && !saver.join(REPEAT); left--) {
+            telling.run();
+        }
+        saved.get();
     }
 }
