@@ -55,7 +55,8 @@ final class Headway {
         owedIndex = first.appliedElsewhere;
     }
 
-    Verdict judge(Sample now) {
+    /** @param mayHandOver the term's first entry is applied, before which Ratis refuses to */
+    Verdict judge(Sample now, boolean mayHandOver) {
         boolean writesTrail = now.durable < last.durableElsewhere;
         boolean applyingTrails = now.applied < owedIndex;
         boolean sameTick = now.tick != 0 && now.tick == last.tick;
@@ -77,6 +78,6 @@ final class Headway {
         if (blocked >= BLOCKED_IN_A_ROW || stalls >= STALLS_IN_A_ROW || spunNanos >= SPIN_NANOS) {
             return Verdict.STUCK;
         }
-        return slowWrites >= SLOW_WRITES_IN_A_ROW ? Verdict.SLOW_DISK : Verdict.FINE;
+        return mayHandOver && slowWrites >= SLOW_WRITES_IN_A_ROW ? Verdict.SLOW_DISK : Verdict.FINE;
     }
 }

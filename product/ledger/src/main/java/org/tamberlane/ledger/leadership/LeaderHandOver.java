@@ -116,7 +116,7 @@ public final class LeaderHandOver {
             if (!log.electedTerm().equals(OptionalLong.of(term))) {
                 return;
             }
-            Headway.Verdict verdict = headway.judge(sample());
+            Headway.Verdict verdict = headway.judge(sample(), log.leadingTerm().isPresent());
             if (verdict == Headway.Verdict.STUCK) {
                 // Ratis refuses to hand over before the term's first entry is applied, and during a change of members.
                 var _ = startHandOver("This node is stuck, and gives up shard {}")

@@ -59,14 +59,11 @@ public final class PreferredLeader {
     }
 
     private void watch() throws InterruptedException {
-        int patience = FIRST_PATIENCE_CHECKS;
-        for (int waited = 0; ; ) {
+        var patience = new Patience();
+        while (true) {
             Thread.sleep(CHECK);
-            waited = shouldLead() ? waited + 1 : 0;
-            if (waited >= patience && shard.log().lastWrite().compareTo(LONGEST_WRITE) <= 0) {
+            if (patience.hasRunOut(shouldLead(), shard.log().lastWrite())) {
                 ask();
-                waited = 0;
-                patience = Math.min(2 * patience, MOST_PATIENCE_CHECKS);
             }
         }
     }
@@ -89,6 +86,22 @@ public final class PreferredLeader {
             shard.askToLead();
         } catch (IOException e) {
             LOG.warn("Could not take over shard {}: {}", shard.books().shard(), e.getMessage());
+        }
+    }
+
+    /** Counts the checks in a row at which this node should lead. */
+    static final class Patience {
+        private int checks = FIRST_PATIENCE_CHECKS;
+        private int waited;
+
+        boolean hasRunOut(boolean shouldLead, Duration lastWrite) {
+            waited = shouldLead ? waited + 1 : 0;
+            if (waited < checks || lastWrite.compareTo(LONGEST_WRITE) > 0) {
+                return false;
+            }
+            waited = 0;
+            checks = Math.min(2 * checks, MOST_PATIENCE_CHECKS);
+            return true;
         }
     }
 }

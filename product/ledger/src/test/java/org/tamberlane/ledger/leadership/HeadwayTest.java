@@ -84,10 +84,22 @@ class HeadwayTest {
         assertThat(firstAt(STUCK, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
     }
 
+    /** A hand-over that is refused is not tried again for 10 s. */
+    @Test
+    void aSlowLogIsReportedOnlyOnceItsLeaderCanHandOver() {
+        assertThat(firstAt(SLOW_DISK, 8, n -> new Sample(n, n + 3, n, n, n, 0, 0, 0)))
+                .isEqualTo(8);
+        assertThat(firstAt(STUCK, 100, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
+    }
+
     private static int firstAt(Headway.Verdict verdict, IntFunction<Sample> samples) {
+        return firstAt(verdict, 0, samples);
+    }
+
+    private static int firstAt(Headway.Verdict verdict, int readyAt, IntFunction<Sample> samples) {
         var headway = new Headway(samples.apply(0));
         for (int n = 1; n < 200; n++) {
-            if (headway.judge(samples.apply(n)) == verdict) {
+            if (headway.judge(samples.apply(n), n >= readyAt) == verdict) {
                 return n;
             }
         }

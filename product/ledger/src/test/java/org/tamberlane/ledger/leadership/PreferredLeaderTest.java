@@ -3,6 +3,7 @@ package org.tamberlane.ledger.leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,17 @@ class PreferredLeaderTest {
     void aLeaderStaysWhereNoRegionHasMoreNodes() {
         assertThat(PreferredLeader.betterLeader(ledgers("asia-1", "east-1", "west-1"), "west-1", 0))
                 .isNull();
+    }
+
+    @Test
+    void aNodeAsksForItsShardOnlyOnceItsDiskIsQuick() {
+        var patience = new PreferredLeader.Patience();
+        for (int check = 0; check < 100; check++) {
+            assertThat(patience.hasRunOut(true, Duration.ofMillis(150))).isFalse();
+        }
+
+        assertThat(patience.hasRunOut(true, Duration.ofMillis(5))).isTrue();
+        assertThat(patience.hasRunOut(true, Duration.ofMillis(5))).isFalse();
     }
 
     private static List<LedgerConfig> ledgers(String... names) {
