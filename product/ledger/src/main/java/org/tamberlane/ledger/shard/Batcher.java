@@ -3,6 +3,7 @@ package org.tamberlane.ledger.shard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,10 +27,22 @@ final class Batcher<T> {
         this.lastNanos = System.nanoTime() - gapNanos;
     }
 
-    synchronized void add(T item) {
+    /** False if the item is dropped, as the node is stopping. */
+    synchronized boolean add(T item) {
+        if (waiting.isEmpty() && !schedule(thread, this::handOn, lastNanos + gapNanos - System.nanoTime())) {
+            return false;
+        }
         waiting.add(item);
-        if (waiting.size() == 1) {
-            var _ = thread.schedule(this::handOn, lastNanos + gapNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        return true;
+    }
+
+    /** False if the thread has ended. A stopping node's other threads may outlast it. */
+    static boolean schedule(ScheduledExecutorService thread, Runnable task, long waitNanos) {
+        try {
+            var _ = thread.schedule(task, waitNanos, TimeUnit.NANOSECONDS);
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
         }
     }
 

@@ -5,11 +5,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
@@ -111,8 +111,8 @@ public final class ShardEndpoint {
 
     /** Looks at the edit every so often, until its caller has been answered. */
     void advanceUntil(CompletableFuture<Void> done, BlockingEdit edit) {
-        if (!done.isDone()) {
-            awaited.add(new Awaited(done, edit));
+        if (!done.isDone() && !awaited.add(new Awaited(done, edit))) {
+            done.completeExceptionally(new UnavailableException("this node is stopping"));
         }
     }
 
@@ -146,9 +146,8 @@ public final class ShardEndpoint {
 
     private void tickIfNeeded() {
         if (!isTicking && endpoint.hasPendingHolds()) {
-            isTicking = true;
             long waitNanos = ReplicaEndpoint.TICK_NANOS - Math.floorMod(System.nanoTime(), ReplicaEndpoint.TICK_NANOS);
-            var _ = thread.schedule(this::tick, waitNanos, TimeUnit.NANOSECONDS);
+            isTicking = Batcher.schedule(thread, this::tick, waitNanos);
         }
     }
 
