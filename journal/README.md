@@ -303,6 +303,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-stalled-backup-keeps-lock](bug-stalled-backup-keeps-lock.md) | A backup that stalled on one node's disk kept out all later ones |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
 | [bug-stop-deadlocks-in-ratis](bug-stop-deadlocks-in-ratis.md) | A ledger node's stop could hang for good |
+| [bug-stopping-node-rejects-task](bug-stopping-node-rejects-task.md) | A stopping ledger node threw `RejectedExecutionException` |
 | [bug-two-slow-disks](bug-two-slow-disks.md) | Two slow disks passed the leadership back and forth |
 | [bug-unheard-failures](bug-unheard-failures.md) | Failures that nobody heard of |
 | [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |

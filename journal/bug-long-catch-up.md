@@ -20,4 +20,17 @@ Probing over the heartbeats' connection was rejected: nothing would then notice 
 
 A tester, also a model, showed on real processes that the fix covered only snapshots. Behind 0.5 MB a second, a follower was sent 68 MB for an import of 14 MB and never caught up: an append held up to 12 MB, and each new dial lost it whole.
 An append of several entries now holds at most 1 MB. With 256 KB or more unanswered, appends count as a transfer just as a snapshot does, and each answer counts as a chunk. The cost above now applies to those too.
-The test is `ledger_slow_link_never_catches_up`, which CI does not run. One entry that takes over 30 s to cross, such as 8 MiB at under 0.3 MB a second, would still be sent again and again.
+The tests are `ledger_slow_link_never_catches_up`, which CI does not run, and `SlowLinkTest`, whose stalled stretch of log fails if appends count as no transfer.
+
+## One entry that is slow to cross
+
+We found by reading that progress was still known only by answers. An entry that took over 30 s to cross was sent again and again, and so was one under 256 KB that outlasted two probes. One shard's end of a transfer also ended every other's.
+
+**Fix.** While bytes arrive, the receiver sends an empty HTTP/2 frame of a private type each second, which every release discards. A probe's time-out counts only if its connection has brought nothing for 3 s, or for 30 s while any shard has a transfer. These receipts replace the count of chunks.
+Doubling the 30 s after each broken transfer was rejected, as it sends the entry several times and makes a dead connection slower to notice.
+
+The win log and the history had the same fault: 4 MB had to cross in 10 s. A fetch that only timed out now doubles that, up to ten minutes, and one that succeeds sets it to twice what it took.
+
+**Tests.** In `SlowLinkTest`, 240 KB at 16 KB a second was sent twice before the fix. `PeerCopiesTest` has the fetch, with a pretended link. Neither case was run on separate processes.
+
+**Cost.** One small frame a second on each busy connection. A follower of an earlier release sends no receipts, and keeps the old limit. If the only peer with a block has a hung disk, a fetch waits up to ten minutes before it asks again.

@@ -22,4 +22,18 @@ Another tester, also a model, froze three followers while the leader handed over
 Now the count is cleared while the probes reach no majority, and terms that a replica missed count as one. `FailedTermsTest` has the count. In `ledger_backoff_after_outage`, which CI does not run, a leader now comes about a second after the majority.
 Two rounds of it took about 10 s while another cluster started on the same four processors, and probes between running nodes timed out.
 
-Elections with slow syncs remain slow. At 0.3 s a sync on a busy machine, the tester saw 6 to 13 s, and once a new leader that did not last. We saw that once too. Its guess is that many rounds are still drawn short, as only the longest time-out grows.
+`StretchedTimeoutsTest` fails if terms without a majority count.
+
+## Elections still took 6 to 13 s
+
+At 0.3 s a sync on a busy machine, the tester saw 6 to 13 s, and once a new leader that did not last. We saw that once too. Its guess is that many rounds are still drawn short, as only the longest time-out grows.
+
+**Causes.** That guess was right, and a vote also took four syncs in a row: two of the candidate's folder, then two at the voter.
+The winner that did not last had a rival. While the chosen follower saved its own vote it did not repeat its suspicion, which lapses in 0.2 s, so the next in line stood too. That one lost, began another term without a pre-vote, and deposed the winner.
+
+**Fix.** A candidate syncs its folder while its requests are out, and counts no vote before that is done. Without a leader, the time-outs grow by three times the last sync, the shortest only as far as the usual longest. A candidate repeats its suspicion for up to 0.5 s while it saves its vote.
+Our first guess for the deposed winner was that answers to heartbeats waited for syncs of the folder. No log showed that, but they promise nothing, so they no longer wait.
+
+**Tests.** `StretchedTimeoutsTest`, `LeaderWatchTest` and `FollowerTest`. Only `ledger_slow_syncs_elect_nobody` shows the overlap of the syncs. It took 6.5 and 7.7 s before, and about twenty-five such elections took 1.3 to 2.8 s afterwards. Syncs over 0.4 s were not tried.
+
+**Cost.** After one slow sync, a shard without a leader has rounds up to 1 s longer. If the chosen follower's disk hangs, the next in line stands 0.5 s later.

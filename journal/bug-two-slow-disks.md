@@ -18,4 +18,10 @@ Another tester, also a model, slowed both disks of the home region. Half a minut
 Now it also waits until its last write took at most 0.1 s. A single slow write delays it only until the next. The test is `ledger_slow_disk_takes_shard_back`, which CI does not run.
 The cost is that a home region whose writes all take longer stays a follower, even if the others are as slow.
 
-**Still open.** A slow node that wins an election is judged before its term's first entry is applied. Ratis then refuses the hand-over, and the next try comes 10 s later.
+`PreferredLeaderTest` and `FollowerTest` have the rule and the measurement, and fail without them.
+
+## A new leader with a slow disk stayed 10 s longer
+
+A slow node that won an election was judged before its term's first entry was applied. Ratis refused the hand-over, and the next try came 10 s later. Now `Headway` reports a slow disk only once the leader can hand over. A stuck leader still resigns before that.
+The verdict is not remembered until then, since one slow first write would then depose a healthy leader.
+`HeadwayTest` has the rule. In `ledger_slow_new_leader`, which CI does not run, the slow disk led for over 11 s before the fix. Our first version of that script slowed all syncs by 0.25 s, and showed nothing.
