@@ -32,7 +32,7 @@ final class LeaseMutants {
                         "a broker lends no more than its pool has free",
                         new Edit(
                                 "escrow/broker/Pool",
-                                "return unspentNanoUsd() - get(LENT);",
+                                "return unspentNanoUsd() - get(LENT) - get(FOR_LEDGER);",
                                 "return unspentNanoUsd();")),
                 new Mutant(
                         "a lease closes only with all its use reported",
