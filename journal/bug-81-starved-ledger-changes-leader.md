@@ -52,5 +52,5 @@ We compared changes on a harder mix: a ledger of under 1,600 a second, ten times
 | A shorter wait, or slower growth, for the forwarded lane | Worse, or no different | No |
 | Claims stay short through a lull, and repeats don't count towards the rate that sizes them | About 2 points better | No. One spooled repeat then made claims short, and seed 940170460501 kept money for a win that was on record |
 
-Of seeds 0 to 59 one now fails, at 86%. Seed 186327310378804 keeps its permits and commits 81%, and 940170660168 commits 88%. Votes still share a link with notices, so a rarer run may lose a permit.
+Of seeds 0 to 59 one now fails, at 86%. So do 3 of 100 fresh ones from 177499792837432, at 81 to 90%, and none of these loses a permit. Seed 186327310378804 keeps its permits and commits 81%, and 940170660168 commits 88%. Votes still share a link with notices, so a rarer run may lose a permit.
 The cost is that a lost copy of a claim can wait 2 s for the next, for 10 s longer.
