@@ -44,7 +44,10 @@ Idle couriers sleep and have no socket, so a relay that ends during a stop stays
 
 **Cost.** A stop lasts as long as the sending does.
 
-**Left, from reading.** Lua can't see whether a server takes TLS, so that last way is plain HTTP. A win whose bidder dies during the stop can still be lost: HAProxy's own 503 passes for an answer, and nothing holds the process for a connection that was not relayed.
+That still lost a win whose last ready bidder died during the stop, as HAProxy's own 503 passed for an answer. During a stop no 503 does now, so a spooled win may be sent twice.
+`aStoppingOneKeepsAWinWhoseLastReadyBidderDies` failed first.
+
+**Left.** On a connection that was not relayed, nothing holds the process until a courier wakes: `knownIssueAStoppingOneDropsSuchAWinIfItWasNotRelayed`. And from reading, the way straight to the bidders is plain HTTP, so it fails if they take only HTTPS.
 
 ## A closed sender's win on a connection that is not relayed
 

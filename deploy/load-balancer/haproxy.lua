@@ -106,6 +106,15 @@ local MOST_FAILURES = 5
 -- HAProxy ends a connection with one of these when no bidder answered: with 400 if the sender had closed.
 local OWN_ERRORS = { ["400"] = true, ["502"] = true, ["504"] = true }
 
+local function is_stopping()
+    return core.get_info().Stopping == 1
+end
+
+-- A stopping HAProxy can't pass a notice on to the next group, and answers 503 as a bidder that has spooled it does.
+local function may_be_dead_end(status)
+    return status == "503" and is_stopping()
+end
+
 -- The relays that have ended with requests unanswered, in a queue.
 local waiting, first, last, waiting_bytes = {}, 1, 0, 0
 
@@ -170,7 +179,7 @@ end
 function Relay:note_answer(line)
     local status = self.answered < self.asked and line:match("HTTP/1%.%d ([2-5]%d%d) [%a -]*\r$")
     if status then
-        self.last_failed = OWN_ERRORS[status] and self.targets[self.answered + 1]
+        self.last_failed = (OWN_ERRORS[status] or may_be_dead_end(status)) and self.targets[self.answered + 1]
         self:strike_off()
     end
 end
@@ -292,7 +301,7 @@ function Relay:end_analyze(txn, channel)
     if self.open_channels > 0 then
         self:end_channel(txn, channel)
     end
-    if self.has_couriers and core.get_info().Stopping == 1 then
+    if self.has_couriers and is_stopping() then
         filter.wake_time(100)
         return filter.WAIT
     end
@@ -317,25 +326,26 @@ core.register_filter("relay", Relay, function(class)
 end)
 
 -- HAProxy 2.6 spins, and then aborts, if a Lua socket holds an answer that nobody reads. So a task has only one socket.
-local function is_answered_by(address, target, patience_s)
+local function status_from(address, target, patience_s)
     local socket = core.tcp()
     socket:settimeout(patience_s)
     local answer = socket:connect(address)
         and socket:send("GET " .. target .. " HTTP/1.1\r\nHost: balancer\r\nConnection: close\r\n\r\n")
-        and socket:receive(1)
+        and socket:receive(#"HTTP/1.1 200")
     socket:close()
-    return answer
+    return answer and answer:sub(-3)
 end
 
 -- A soft stop closes the HTTP side, and the notice then goes straight to a bidder.
 local function is_answered(target)
-    if is_answered_by(HTTP_SIDE, target, 60) then
+    local status = status_from(HTTP_SIDE, target, 60)
+    if status and not may_be_dead_end(status) then
         return true
     end
     for _, group in ipairs(GROUPS) do
         for _, server in pairs(core.backends[group].servers) do
             local state = server:get_stats()
-            if state.bck == 0 and state.status:find("^UP") and is_answered_by(server:get_addr(), target, 10) then
+            if state.bck == 0 and state.status:find("^UP") and status_from(server:get_addr(), target, 10) then
                 return true
             end
         end

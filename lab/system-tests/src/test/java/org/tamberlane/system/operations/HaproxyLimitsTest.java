@@ -2,12 +2,15 @@ package org.tamberlane.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 import static org.tamberlane.system.operations.StandIn.bidRequest;
 import static org.tamberlane.system.operations.StandIn.head;
 import static org.tamberlane.system.operations.StandIn.send;
 import static org.tamberlane.system.operations.StandIn.win;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,6 +135,47 @@ class HaproxyLimitsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppingOneKeepsAWinWhoseLastReadyBidderDies(boolean resets) throws Exception {
+        stopAndLoseTheBidderThatHoldsAWin("", resets);
+        assertThat(standIn.wins).contains("held");
+    }
+
+    @Test
+    void knownIssueAStoppingOneDropsSuchAWinIfItWasNotRelayed() throws Exception {
+        stopAndLoseTheBidderThatHoldsAWin(bidRequest("opening"), false);
+        // A courier may wake in the moment before the process ends.
+        if (!standIn.wins.contains("held")) {
+            expectToFail(() -> assertThat(standIn.wins).contains("held"));
+        }
+    }
+
+    /** The one that holds it is the only ready bidder, and the stand-in is another region's. */
+    private void stopAndLoseTheBidderThatHoldsAWin(String opening, boolean resets) throws Exception {
+        standIn.failingChecks.addAll(List.of("/readyz/ledger", "/readyz/notices"));
+        var dying = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        try (dying;
+                var health = new StandIn()) {
+            health.failingChecks.add("/readyz/bids");
+            var ready = new Bidder(dying.getLocalPort(), health.bidder().healthPort());
+            try (Balancer balancer = start(List.of(ready, ready, standIn.bidder()), true)) {
+                try (Socket sender = balancer.connect()) {
+                    if (!opening.isEmpty()) {
+                        send(sender, opening);
+                        head(sender);
+                    }
+                    send(sender, win("held"));
+                    Thread.sleep(200); // For it to pass the win on.
+                    sender.setSoLinger(resets, 0);
+                }
+                balancer.stopSoftly();
+                dying.close();
+                assertThat(balancer.awaitExitStatus()).isZero();
+            }
+        }
+    }
+
     /** HAProxy drops a request if it switches the connection to HTTP after it has seen the end. */
     @ParameterizedTest
     @ValueSource(ints = {3, MAXCONN / 2, MAXCONN * 3 / 4, MAXCONN})
@@ -203,13 +247,17 @@ class HaproxyLimitsTest {
     private Balancer start(String failingChecks) throws Exception {
         standIn.failingChecks.addAll(List.of(failingChecks.split(" ")));
         Bidder sound = standIn.bidder();
+        return start(List.of(sound, sound, sound), !failingChecks.isEmpty());
+    }
+
+    private Balancer start(List<Bidder> bidders, boolean checksFail) throws Exception {
         Balancer balancer = Balancer.haproxy(
                 dir,
-                List.of(sound, sound, sound),
+                bidders,
                 Front.PLAIN,
                 text -> text.replace("\nglobal\n", "\nglobal\n    nbthread 1\n    maxconn " + MAXCONN + "\n")
                         .replace("timeout check 500ms", "timeout check 20s"));
-        Thread.sleep(failingChecks.isEmpty() ? 0 : 1_200); // Twice what HAProxy takes to see a failing check.
+        Thread.sleep(checksFail ? 1_200 : 0); // Twice what HAProxy takes to see a failing check.
         return balancer;
     }
 }
