@@ -257,6 +257,9 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
 | [bug-balancer-fixes-side-effects](bug-balancer-fixes-side-effects.md) | Five bugs that the fixes of 28 and 42 caused |
 | [bug-balancer-reloads-and-stops](bug-balancer-reloads-and-stops.md) | Wins that the balancers lost in reloads, stops and a bidder's death |
+| [bug-blocked-app-gets-bids](bug-blocked-app-gets-bids.md) | A blocked app gets bids when it is named by its store page, or with Apple's `id` prefix |
+| [bug-check-passes-refused-file](bug-check-passes-refused-file.md) | `config check` calls a file valid that the node has refused and can't restart with |
+| [bug-claims-that-cannot-pay](bug-claims-that-cannot-pay.md) | A dead broker's money waited for claims that could not use it |
 | [bug-console-keeps-lost-edits](bug-console-keeps-lost-edits.md) | An open console went on showing edits that a restore had lost |
 | [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
 | [bug-credit-is-text-in-csv](bug-credit-is-text-in-csv.md) | A credit was text in the spend report's CSV |
@@ -264,6 +267,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
 | [bug-drain-in-outage-strands-money](bug-drain-in-outage-strands-money.md) | A bidder that drained during an outage stranded its money |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
+| [bug-edit-in-leap-stops-plan](bug-edit-in-leap-stops-plan.md) | A plan that began while the ledger's clocks were ahead stands still after they are put right |
 | [bug-failed-command-stops-fleet](bug-failed-command-stops-fleet.md) | A failed command stopped every shard |
 | [bug-failed-start-exits-zero](bug-failed-start-exits-zero.md) | A ledger node that could not listen on its Raft port exited 0 |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
@@ -273,14 +277,22 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-funnel-after-restore](bug-funnel-after-restore.md) | After a restore, the funnel blamed pacing |
 | [bug-given-up-cut-restores-price](bug-given-up-cut-restores-price.md) | A given-up budget cut undid a confirmed price cut |
 | [bug-haproxy-drops-closed-first-request](bug-haproxy-drops-closed-first-request.md) | HAProxy dropped a first request whose sender had already closed |
+| [bug-haproxy-failed-reload-ends-balancer](bug-haproxy-failed-reload-ends-balancer.md) | A reload of HAProxy that can't bind a port ends the running balancer |
+| [bug-haproxy-pause-ages-idle-connections](bug-haproxy-pause-ages-idle-connections.md) | After a pause of HAProxy, each idle connection's next request gets no bid, however much later |
+| [bug-haproxy-reload-drops-waiting-senders](bug-haproxy-reload-drops-waiting-senders.md) | An HAProxy reload drops the pipelined wins of senders that are still there |
+| [bug-healed-region-stops-paced](bug-healed-region-stops-paced.md) | When a cut-off region comes back, paced campaigns stop bidding everywhere for minutes |
+| [bug-hung-disk-refuses-slowly](bug-hung-disk-refuses-slowly.md) | Where a hung disk costs the majority, an edit is refused after 10 s |
+| [bug-import-on-slow-links-stops-bids](bug-import-on-slow-links-stops-bids.md) | An import over very slow links between ledger nodes stops the shard's bidding |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
 | [bug-jdk-26-cuts-long-answers](bug-jdk-26-cuts-long-answers.md) | On JDK 26, a command's answer would end after 60 s |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
+| [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |
 | [bug-long-catch-up](bug-long-catch-up.md) | A replica that caught up slowly restarted its snapshot, and deposed its leader |
 | [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
+| [bug-nginx-stop-drops-pipelined-wins](bug-nginx-stop-drops-pipelined-wins.md) | A graceful stop of nginx drops pipelined wins |
 | [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
 | [bug-plan-below-zero](bug-plan-below-zero.md) | A plan below zero made an entry that no replica could read |
@@ -290,6 +302,8 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |
 | [bug-replace-nobody](bug-replace-nobody.md) | `ledger replace` reported success for a member that never was |
+| [bug-restore-as-root](bug-restore-as-root.md) | A restore by the manual, run as root, leaves nodes that can't start |
+| [bug-restore-hides-write-offs](bug-restore-hides-write-offs.md) | After a restore, `MoneyWrittenOff` stays silent |
 | [bug-restore-repeats-bid-ids](bug-restore-repeats-bid-ids.md) | Two bids had one id after three restores |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
@@ -297,19 +311,22 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-slow-syncs-elect-nobody](bug-slow-syncs-elect-nobody.md) | A ledger went through a term a second without a leader |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
-| [bug-claims-that-cannot-pay](bug-claims-that-cannot-pay.md) | A dead broker's money waited for claims that could not use it |
-| [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
 | [bug-stalled-backup-keeps-lock](bug-stalled-backup-keeps-lock.md) | A backup that stalled on one node's disk kept out all later ones |
 | [bug-stalled-hellos-hold-up-handshakes](bug-stalled-hellos-hold-up-handshakes.md) | Stalled TLS hellos shut out half of an exchange's new connections |
 | [bug-stop-deadlocks-in-ratis](bug-stop-deadlocks-in-ratis.md) | A ledger node's stop could hang for good |
 | [bug-stopping-node-rejects-task](bug-stopping-node-rejects-task.md) | A stopping ledger node threw `RejectedExecutionException` |
+| [bug-text-mark-kept-in-lists](bug-text-mark-kept-in-lists.md) | A CSV list keeps a spreadsheet's mark for text, so the block blocks nothing |
 | [bug-two-slow-disks](bug-two-slow-disks.md) | Two slow disks passed the leadership back and forth |
 | [bug-unheard-failures](bug-unheard-failures.md) | Failures that nobody heard of |
 | [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |
+| [bug-vast-read-by-pattern](bug-vast-read-by-pattern.md) | A VAST's comment or extension is taken for its duration or for a wrapper |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |
+| [bug-waiting-replace-blocks-hand-over](bug-waiting-replace-blocks-hand-over.md) | A `ledger replace` that waits for its new node can't be repeated, and keeps the leader from handing over |
+| [bug-zone-move-after-leap-bills-two-budgets](bug-zone-move-after-leap-bills-two-budgets.md) | A zone move during or after a clock's leap bills two budgets in one real day |
 | [bug-zone-moves-hours-at-once](bug-zone-moves-hours-at-once.md) | A new time zone moved a campaign's hours at once |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | Earlier measurements of what the fixes cost |
 | [leads-crashes-and-logs](leads-crashes-and-logs.md) | Suspected faults in logs, crashes and load, and what each came to |
+| [leads-from-reviews](leads-from-reviews.md) | Suspected faults that nobody has run |
 | [leads-money-and-answers](leads-money-and-answers.md) | Suspected faults in money and answers, and what each came to |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |

@@ -24,3 +24,5 @@ A bidder claims nothing of an earlier process until it has read the whole spool.
 
 Claims were counted on the thread that renews leases. That thread now only lists the batches, which don't change. A thread of the spool counts them, and keeps the sums, whose changes reach it in order. The claims have the stamp of the list.
 `ClaimSenderTest` holds that thread back, and failed first. Claims leave one tick later, and each shard has one more thread.
+
+`PastHorizonTest` then failed at format 6, as it expected a batch's receipts to count no repeats. That batch has one, and the ordinary path counts it, so the test now expects 1 there.

@@ -172,7 +172,10 @@ class PastHorizonTest {
             }
         }
 
-        assertThat(answers).containsExactly(new Receipts(0, 1, Collections.nCopies(6_000, Receipt.SAVED)));
+        // A batch that is held for a search is answered without a count of its repeats.
+        int repeats = format < Format.LASTING_WINS ? 0 : 1;
+        assertThat(answers)
+                .containsExactly(new Receipts(0, 1, Collections.nCopies(6_000, Receipt.SAVED), repeats, false, 0));
         assertThat(story.wins).map(WinRow::bid).hasSize(6_000).doesNotHaveDuplicates();
     }
 

@@ -1,0 +1,32 @@
+# Suspected faults that nobody has run
+
+Models found these by reading, or saw them once while they tested something else. Those that the README lists are left out.
+
+**Money and pacing**
+
+- A time-zone change that a backup lacks was made again after the restore. The campaign stayed on the earlier date and spent its budget, beside open bids that were charged to the next. Seen once, with no control.
+- A paced slice that has savings and no ordinary money counts as funded, so each ordinary request matches it in full and misses, past `MissAllowance`.
+- A test bid or an unsent answer for a large impression returns its savings to the ordinary money, for about 100 ms.
+- Money came back 43 to 49 s past its window while disks hung. The checker may have missed that outage.
+
+**The ledger**
+
+- A node of commit b37adb33 passes over a restore's random number, and its books would then differ from its peers'. Both are at format 6, so nothing stops it. No release is affected.
+- `LeaderWatch` logs any failure to stand as INFO, also a vote that could not be saved.
+- Brokers remember a wrong signing key for an hour, which may keep out right bidders on fresh disks.
+
+**Input and balancers**
+
+- The console saves a typed `1.500` as $1.50.
+- An import reads `2027-03-01 09:00-17:00` as a time with an offset.
+- A city in decomposed Unicode does not match its composed spelling.
+- An nginx reload closes idle connections, so a request in flight may get no answer.
+- HAProxy sent 13 of 5,035 large relayed bids late on busy processors, and 2 of 6,637 on quieter ones.
+
+**Checks**
+
+- `NoticeCommitterTest.tick` ticks twice for every caller, which would hide a delay of one tick.
+- `FailedSeedsTest` accepts any shortfall of throughput for seed 186327310378804, which commits 81%.
+- The simulator's `EditCall` refuses a stalled edit that changes no limit, so a repeated pause is tried less.
+- `record_check.py` missed two doctored overspends of 15% in a record that crossed midnight, and caught those of 50%.
+- `auction_resume_bids_old_price` once had 2 of 48,623 bids at a price that was cut 5 s before, on starved processors. A second run had none.
