@@ -401,6 +401,19 @@ class ConsoleTest {
     }
 
     @Test
+    void aBudgetThatReadsTwoWaysIsNotSaved() {
+        open("write", "campaigns/sale");
+        typeBudget("1.500" + Keys.ENTER);
+        awaitText("#outcome", "saved");
+        assertThat(text("#outcome")).startsWith("Not saved");
+        assertThat(stored()).isEqualTo("100.00 active");
+
+        typeBudget("1.5000" + Keys.ENTER);
+        awaitText("#outcome", "The budget is saved.");
+        assertThat(stored()).isEqualTo("1.50 active");
+    }
+
+    @Test
     void aReaderChangesNothing() {
         open("read", "campaigns/sale");
         assertThat(browser.getCurrentUrl()).doesNotContain("token");

@@ -59,6 +59,10 @@ class CsvTest {
             2027-01-15T14:30:00Z      | 2027-01-15T14:30:00Z
             2027-01-15 20:00:00+0530  | 2027-01-15T14:30:00Z
             2027-01-15 14:30:00.25 UTC| 2027-01-15T14:30:00.250Z
+            2027-01-15 09:30-05:00    | 2027-01-15T14:30:00Z
+            2027-01-15T04:30-10:00    | 2027-01-15T14:30:00Z
+            2027-01-15 04:30:00-10:00 | 2027-01-15T14:30:00Z
+            2027-01-15 04:30 -10:00   | 2027-01-15T14:30:00Z
             2027-01-15 09:30          | 2027-01-15T14:30:00Z
             2027-01-15                | 2027-01-15T05:00:00Z
             1/15/2027 9:30 PM         | 2027-01-16T02:30:00Z
@@ -190,6 +194,45 @@ class CsvTest {
         assertThatExceptionOfType(InvalidFieldException.class)
                 .isThrownBy(() -> apply(csv))
                 .withMessageContaining(" could ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"'007|12", "'007|'12", "’007, \u00a0'12", "=\"007\"|=\"12\"", "=\"007|12\"", "=\"007, 12\""})
+    void aMarkForTextIsNoPartOfAnEntry(String cell) throws IOException {
+        assertThat(apply("id\tblocked_segments\na\t" + cell).offer().targeting().blockedSegments())
+                .containsExactly("007", "12");
+    }
+
+    @Test
+    void aFormulaThatOnlyQuotesTextIsThatText() throws IOException {
+        assertThat(apply("id,advertiser\n=\"007\",=\"008\"").advertiser()).isEqualTo("008");
+        assertThat(apply("id,advertiser\na,'=\"008\"").advertiser()).isEqualTo("=\"008\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'gold", "7|'007'", "7|\"007\"", "7|=\"0,a\"", "'[\"007\"]", "=TEXT(7)"})
+    void whatCouldBeAMarkOrPartOfAnIdIsRefused(String cell) {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> apply("id\tblocked_segments\na\t" + cell))
+                .withMessageContaining(" could ");
+    }
+
+    @Test
+    void anApostropheOfTheUsersOwnStays() throws IOException {
+        Targeting targeting = apply("id\tcities\tdeals\na\t's-Hertogenbosch|'Aiea\t[\"'007\",\"=\\\"8\\\"\"]")
+                .offer()
+                .targeting();
+        assertThat(targeting.cities()).containsExactly("'s-Hertogenbosch", "'Aiea");
+        assertThat(targeting.deals()).containsExactly("'007", "=\"8\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"09:00-17:00", "09:00-11:00", "9:00-11", "09:00:00-17:00", "09:00 -1700"})
+    void aRangeOfHoursIsNoTimeWithAnOffset(String hours) {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> apply("id,start_time\na,2027-03-01 " + hours))
+                .withMessageContaining("range");
     }
 
     @Test

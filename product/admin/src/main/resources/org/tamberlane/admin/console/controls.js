@@ -12,6 +12,9 @@ const UNCONFIRMED_MILLIS = 2500;
 /** How often an edit is sent while other fields keep changing under it. */
 const ATTEMPTS = 3;
 
+/** As in 1.500, which is fifteen hundred in much of the world. */
+const READS_TWO_WAYS = /^[1-9]\d{0,2}\.\d{3}$/;
+
 const MADE = { active: "resumed", paused: "paused", archived: "archived" };
 
 /** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
@@ -128,6 +131,11 @@ export function campaignControls(id, path, show) {
   /** Only another budget stands in its way. A change to anything else, such as the user's own pause, does not. */
   async function saveBudget() {
     const wanted = budget.value.trim();
+    if (READS_TWO_WAYS.test(wanted)) {
+      const thousands = wanted.replace(".", "");
+      say("bad", `Not saved: ${wanted} reads two ways. Type ${thousands} for thousands, or ${wanted}0 for decimals.`);
+      return;
+    }
     for (let attempt = 1, refusal; ; attempt++) {
       if (
         campaign.daily_budget !== replacing &&

@@ -28,7 +28,7 @@ public final class CampaignCells {
 
     public static List<String> of(Campaign campaign) {
         ObjectNode json = CampaignJson.write(campaign);
-        if (REWRITTEN_BY_SPREADSHEETS.matcher(campaign.id()).matches()) {
+        if (isRewritten(campaign.id())) {
             json.put("id", "'" + campaign.id());
         }
         if (isGuardedName(campaign.advertiser())) {
@@ -47,7 +47,11 @@ public final class CampaignCells {
         while (name.startsWith("'", first)) {
             first++;
         }
-        return REWRITTEN_BY_SPREADSHEETS.matcher(name.substring(first)).matches();
+        return isRewritten(name.substring(first));
+    }
+
+    static boolean isRewritten(String text) {
+        return REWRITTEN_BY_SPREADSHEETS.matcher(text).matches();
     }
 
     private static String cell(Column column, JsonNode value) {
@@ -58,7 +62,7 @@ public final class CampaignCells {
     }
 
     /**
-     * Values between bars, or JSON where bars are unsafe: a value is an object or holds a separator, a spreadsheet would take a lone value
+     * Values between bars, or JSON where bars are unsafe: a value is an object, holds a separator or seems to have a mark for text, a spreadsheet would take a lone value
      * for a number or date, or it may cut the cell off, which only JSON shows.
      */
     private static String list(JsonNode values) {
@@ -76,7 +80,8 @@ public final class CampaignCells {
                                 || DATE_OR_TRUTH.matcher(joined).matches()))
                 || values.valueStream()
                         .anyMatch(
-                                value -> Lists.SEPARATOR.matcher(value.asText()).find());
+                                value -> Lists.SEPARATOR.matcher(value.asText()).find()
+                                        || TextMarks.mayHaveMark(value.asText()));
         return unsafe ? values.toString() : joined;
     }
 }

@@ -13,8 +13,9 @@ public final class FormulaGuard {
         return needsGuard(text) ? "'" + text : text;
     }
 
+    /** A formula with no guard is a real one, and stands for its text if it is no more than that. */
     static String remove(String cell) {
-        return cell.startsWith("'") && needsGuard(cell) ? cell.substring(1) : cell;
+        return cell.startsWith("'") && needsGuard(cell) ? cell.substring(1) : TextMarks.withoutFormula(cell);
     }
 
     private static boolean needsGuard(String text) {

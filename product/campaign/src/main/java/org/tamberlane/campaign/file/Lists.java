@@ -49,6 +49,7 @@ final class Lists {
                 .map(String::strip)
                 .filter(entry -> !entry.isEmpty())
                 .limit(MAX_ENTRIES + 1)
+                .map(entry -> TextMarks.remove(entry, column))
                 .toList();
         if (entries.size() > MAX_ENTRIES) {
             throw new InvalidFieldException(column.path(), "has more than " + MAX_ENTRIES + " entries");

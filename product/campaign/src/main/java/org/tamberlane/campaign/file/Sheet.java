@@ -66,7 +66,7 @@ final class Sheet {
             if (position < cells.size()) {
                 kept.add(cells.get(position).getBytes(UTF_8));
                 if (column.kind() == Column.Kind.MONEY) {
-                    amounts.observe(cells.get(position), column.path());
+                    amounts.observe(TextMarks.withoutFormula(cells.get(position)), column.path());
                 }
             }
         });
@@ -108,7 +108,11 @@ final class Sheet {
     }
 
     private Optional<String> idIn(String cell) {
-        return Optional.of(value(Column.ID, cell.replace('\u00a0', ' ').strip()).asText())
+        return Optional.of(value(
+                                Column.ID,
+                                TextMarks.withoutFormula(
+                                        cell.replace('\u00a0', ' ').strip()))
+                        .asText())
                 .filter(Value::isId);
     }
 

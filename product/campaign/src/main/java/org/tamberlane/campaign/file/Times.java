@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -53,6 +54,11 @@ final class Times {
     /** Never taken, but 27/01/15 is as likely to be one of these as to have its day first. */
     private static final List<DateTimeFormatter> SHORT_YEAR_FIRST = List.of(withTime("uu/M/d"), withTime("uu.M.d"));
 
+    /** As in 09:00-11:00. A T, seconds or a space before the dash show that it is an offset. */
+    private static final Pattern LIKE_RANGE = Pattern.compile("(?i)(?<![T:\\d])\\d?\\d:\\d\\d-\\d\\d(?::\\d\\d)?$");
+
+    private static final int MOST_SECONDS_WEST = 12 * 3600;
+
     private static final int MAX_LENGTH = 64;
 
     private Times() {}
@@ -83,11 +89,25 @@ final class Times {
                     field,
                     "'" + cell + "' could have the day or the year first; write all of the year, as in 2027-01-31");
         }
+        if (reading instanceof OffsetDateTime time && mayBeRange(text, time)) {
+            throw new InvalidFieldException(
+                    field,
+                    "'" + cell
+                            + "' could be a range of hours; write one time, as in 2027-01-31 09:00 or 2027-01-31T09:00-10:00");
+        }
         return switch (reading) {
             case OffsetDateTime time -> TextNode.valueOf(time.toInstant().toString());
             case LocalDateTime local -> new POJONode(local);
             case null, default -> TextNode.valueOf(cell);
         };
+    }
+
+    /** Whether its offset is no zone's, or could be a later hour of that day. */
+    private static boolean mayBeRange(String text, OffsetDateTime time) {
+        int secondsWest = -time.getOffset().getTotalSeconds();
+        return secondsWest > MOST_SECONDS_WEST
+                || (secondsWest > time.toLocalTime().toSecondOfDay()
+                        && LIKE_RANGE.matcher(text).find());
     }
 
     private static Optional<Temporal> parse(String text, DateTimeFormatter spelling) {
