@@ -103,21 +103,22 @@ public final class Field {
     public static final int SEGTAX = 93;
     public static final int SITE = 94;
     public static final int SKIP = 95;
-    public static final int TEST = 96;
-    public static final int TITLE = 97;
-    public static final int TMAX = 98;
-    public static final int TOTALAUD = 99;
-    public static final int TYPE = 100;
-    public static final int USER = 101;
-    public static final int US_PRIVACY = 102;
-    public static final int VIDEO = 103;
-    public static final int W = 104;
-    public static final int WADOMAIN = 105;
-    public static final int WLANG = 106;
-    public static final int WLANGB = 107;
-    public static final int WMIN = 108;
-    public static final int WRATIO = 109;
-    public static final int WSEAT = 110;
+    public static final int STOREURL = 96;
+    public static final int TEST = 97;
+    public static final int TITLE = 98;
+    public static final int TMAX = 99;
+    public static final int TOTALAUD = 100;
+    public static final int TYPE = 101;
+    public static final int USER = 102;
+    public static final int US_PRIVACY = 103;
+    public static final int VIDEO = 104;
+    public static final int W = 105;
+    public static final int WADOMAIN = 106;
+    public static final int WLANG = 107;
+    public static final int WLANGB = 108;
+    public static final int WMIN = 109;
+    public static final int WRATIO = 110;
+    public static final int WSEAT = 111;
 
     private Field() {}
 }

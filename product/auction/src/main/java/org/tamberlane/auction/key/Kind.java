@@ -18,7 +18,7 @@ import org.tamberlane.campaign.meaning.Reading;
  * hash of its kind and its normal spelling, and from then on compare only keys.
  */
 public enum Kind {
-    /** A domain or app bundle. A URL stands for its host, as {@link PropertyNames#host} spells it. */
+    /** A domain or app bundle. A URL stands for its host, as {@link PropertyNames#host} spells it, and Apple's id123 for 123. */
     PROPERTY,
     /** Two-letter codes become three-letter ones. */
     COUNTRY,
@@ -49,11 +49,14 @@ public enum Kind {
     private static final long HTTP = Text.of("http://").word(0);
     private static final long WWW = Text.of("www.").word(0);
 
+    private static final char ID = (char) Text.of("id").word(0);
+
     private static final long JPEG = MIME.key("image/jpeg");
 
     static {
         // Loads the tables for international names, which a request could not wait for.
         var _ = PropertyNames.blocked("https://bücher.example/%20");
+        var _ = CITY.key("u\u0308");
     }
 
     /** Unknown to senders, who could otherwise make up a text that has another's key. So keys mean nothing to another process. */
@@ -69,7 +72,7 @@ public enum Kind {
         if (to == NOT_PLAIN) {
             String host = PropertyNames.host(untidyStart(value));
             Text name = Text.of(host.isEmpty() ? value.toString().strip() : host);
-            return hash(name, host.isEmpty() ? start(name) : 0, name.length());
+            return hash(name, start(name), name.length());
         }
         long key = hash(value, from, to);
         if (this == MIME && value.is("image/jpg")) { // the specifications' own spelling
@@ -85,13 +88,23 @@ public enum Kind {
     public boolean addPlain(Text entry, KeySet keys) {
         int from = start(entry);
         int to = plainEnd(entry, from);
-        boolean plain = this == PROPERTY
-                ? to >= entry.length() - 1 && isPlainHost(entry, from, to)
-                : to == entry.length() && isPlainCode(entry);
+        boolean plain = isPlain(entry, from, to);
         if (plain) {
             keys.add(hash(entry, from, to));
         }
         return plain;
+    }
+
+    /** Whether {@link #addPlain} would take it. */
+    public boolean isPlain(Text entry) {
+        int from = start(entry);
+        return isPlain(entry, from, plainEnd(entry, from));
+    }
+
+    private boolean isPlain(Text entry, int from, int to) {
+        return this == PROPERTY
+                ? to >= entry.length() - 1 && isPlainHost(entry, from, to)
+                : to == entry.length() && isPlainCode(entry);
     }
 
     /** As {@link #addPlain}, for all that any entry names. False if it has a wildcard that can't be matched. */
@@ -101,6 +114,9 @@ public enum Kind {
         for (int i = 0; i < reading.values().size(); i++) {
             Text name = Text.of(reading.values().get(i));
             keys.add(hash(name, start(name), name.length()));
+        }
+        if (PropertyNames.HIDES_BUNDLE.equals(reading.fault())) {
+            keys.add(Apps.UNNAMED);
         }
         return reading.fault() == null || !text.contains("*");
     }
@@ -142,9 +158,11 @@ public enum Kind {
         return new String(value.bytes(), value.offset(), Math.min(value.length(), MAX_UNTIDY_BYTES), UTF_8);
     }
 
-    /** Whether {@link #key} has to parse it. */
+    /** Whether {@link #key} has to parse or compose it. */
     public boolean needsParsing(Text value) {
-        return end(value, start(value)) == NOT_PLAIN;
+        int from = start(value);
+        int to = end(value, from);
+        return to == NOT_PLAIN || Composition.mayChange(value, from, to);
     }
 
     private void addWithParents(Text value, int from, int to, KeySet keys) {
@@ -173,8 +191,20 @@ public enum Kind {
             long head = Words.lowerCase(value.word(from));
             from += head == HTTPS ? 8 : head << Byte.SIZE == HTTP << Byte.SIZE ? 7 : 0;
             from += from < value.length() && (int) Words.lowerCase(value.word(from)) == WWW ? 4 : 0;
+            from += isApplesId(value, from) ? 2 : 0;
         }
         return from;
+    }
+
+    private static boolean isApplesId(Text value, int from) {
+        if (from + 2 >= value.length() || (char) Words.lowerCase(value.word(from)) != ID) {
+            return false;
+        }
+        int at = from + 2;
+        while (at < value.length() && value.at(at) >= '0' && value.at(at) <= '9') {
+            at++;
+        }
+        return at > from + 2 && at == plainEnd(value, from);
     }
 
     private int end(Text value, int from) {
@@ -227,30 +257,39 @@ public enum Kind {
         return true;
     }
 
-    /** The key of part of a text, taken as it stands except for letter case. */
+    /** The key of part of a text, taken as it stands except for letter case and {@link Composition}. */
     long hash(Text value, int from, int to) {
-        boolean foldCase = ordinal() < SEGMENT.ordinal();
+        boolean foldCase = foldsCase();
         byte[] bytes = value.bytes();
         long hash = secret;
         for (int at = value.offset() + from, end = value.offset() + to; at < end; at += Long.BYTES) {
             long word = Words.part(bytes, at, Math.min(end - at, Long.BYTES));
-            if (foldCase && (word & HIGH_BITS) != 0) {
-                return hashByLetter(bytes, value.offset() + from, end);
+            if ((word & HIGH_BITS) != 0) {
+                if (!Composition.mayChange(value, from, to)) {
+                    return hashByLetter(bytes, value.offset() + from, end);
+                }
+                Text composed = Composition.composed(value, from, to);
+                return hashByLetter(composed.bytes(), composed.offset(), composed.offset() + composed.length());
             }
             hash = HashCommon.murmurHash3(hash ^ (foldCase ? Words.lowerCase(word) : word));
         }
         return withLength(hash, to - from);
     }
 
-    /** The hash of the text in lower case. A byte that is no UTF-8 stands for itself. */
+    private boolean foldsCase() {
+        return ordinal() < SEGMENT.ordinal();
+    }
+
+    /** The hash of the text, in lower case unless it is an id. A byte that is no UTF-8 stands for itself. */
     private long hashByLetter(byte[] bytes, int from, int to) {
         long hash = secret;
         long word = 0;
         int length = 0;
         for (int at = from; at < to; ) {
             int letter = Utf8.decode(Words.part(bytes, at, Math.min(to - at, Long.BYTES)));
-            long folded =
-                    letter < 0 ? bytes[at] & 0xff : Utf8.encode(Character.toLowerCase(Character.toUpperCase(letter)));
+            long folded = letter < 0
+                    ? bytes[at] & 0xff
+                    : Utf8.encode(foldsCase() ? Character.toLowerCase(Character.toUpperCase(letter)) : letter);
             at += Utf8.length(letter);
             do {
                 word |= (folded & 0xff) << (Byte.SIZE * length);

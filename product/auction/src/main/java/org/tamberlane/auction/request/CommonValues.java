@@ -26,7 +26,20 @@ final class CommonValues {
     /** Reads a value whose key is about to be made, and allows for any parsing that takes. */
     static Text readName(JsonValues in, Kind kind) {
         Text name = in.text();
-        if (kind == Kind.PROPERTY && kind.needsParsing(name)) {
+        if (kind.needsParsing(name)) {
+            in.effort.spendOnParsing(name, Kind.MAX_UNTIDY_BYTES);
+        }
+        return name;
+    }
+
+    static long readKey(JsonValues in, Kind kind) {
+        return kind.key(readName(in, kind));
+    }
+
+    /** As {@link #readName}, for an app. Its address is parsed to the end. */
+    static Text readApp(JsonValues in) {
+        Text name = in.text();
+        if (!Kind.PROPERTY.isPlain(name)) {
             in.effort.spendOnParsing(name, Kind.MAX_UNTIDY_BYTES);
         }
         return name;

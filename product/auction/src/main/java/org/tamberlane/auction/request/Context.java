@@ -2,6 +2,7 @@ package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
@@ -113,9 +114,9 @@ public final class Context {
                 in.effort.spend(PAGE_EFFORT);
             }
             if (field == Field.DOMAIN && !isApp) {
-                siteDomain = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
+                siteDomain = CommonValues.readKey(in, Kind.PROPERTY);
             } else if (field == Field.BUNDLE && isApp) {
-                appBundle = Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY));
+                appBundle = Apps.key(CommonValues.readApp(in));
             } else {
                 quantity.read(field, in);
             }
@@ -131,7 +132,7 @@ public final class Context {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.GEO -> devicePlace.read(in);
-                case Field.OS -> operatingSystem = Kind.OPERATING_SYSTEM.key(in.text());
+                case Field.OS -> operatingSystem = CommonValues.readKey(in, Kind.OPERATING_SYSTEM);
                 case Field.DEVICETYPE -> deviceType = in.integer(0);
                 case Field.DNT, Field.LMT -> privacy.readOptOutFlag(in);
                 case Field.EXT -> readDeviceExt(in);

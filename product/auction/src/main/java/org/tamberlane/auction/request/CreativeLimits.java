@@ -19,8 +19,9 @@ public final class CreativeLimits {
     public final CategoryList blockedCategories = new CategoryList(Category::isBlockedAd);
     public final CategoryList allowedCategories = new CategoryList(Category::isWithin);
 
+    /** Of {@code badv} and {@code bapp}, since either may name a site or an app. */
     public final KeySet blockedAdvertisers = new KeySet();
-    public final KeySet blockedApps = new KeySet();
+
     public final KeySet allowedLanguages = new KeySet();
     public int categoryTaxonomy;
 
@@ -33,7 +34,6 @@ public final class CreativeLimits {
         allowedCodes.clear();
         allowedCategories.clear();
         blockedAdvertisers.clear();
-        blockedApps.clear();
         allowedLanguages.clear();
         categoryTaxonomy = Categories.FIRST_TAXONOMY;
     }
@@ -53,8 +53,7 @@ public final class CreativeLimits {
             case Field.BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories);
             case Field.ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories);
             case Field.CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
-            case Field.BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
-            case Field.BAPP -> readList(in, Kind.PROPERTY, blockedApps, null);
+            case Field.BADV, Field.BAPP -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
             case Field.WLANG, Field.WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
             default -> in.skip();
         }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
@@ -29,7 +30,7 @@ public final class Page {
         this.in = in;
     }
 
-    /** What a block list is held against: the domain or bundle, the page's host and their parent domains. */
+    /** What a block list is held against: the app's names, the domain, the page's host and their parent domains. */
     public KeySet blockableProperties() {
         if (!hostsRead) {
             readHosts();
@@ -37,7 +38,7 @@ public final class Page {
         return blockableProperties;
     }
 
-    /** Whether the site can't be read, or the page is a copy that does not say whose. */
+    /** Whether the site can't be read, or the page is a copy that does not say whose, or the bundle a store's page that hides it. */
     public boolean hidesSite() {
         blockableProperties();
         return hidesSite;
@@ -89,13 +90,25 @@ public final class Page {
             in.returnTo(positions.getInt(i));
             for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
-                    case Field.DOMAIN, Field.PAGE -> {
+                    case Field.DOMAIN -> {
+                        Text domain = CommonValues.readApp(in);
+                        stated |= !domain.isEmpty();
+                        hidesSite |= !sites.addBlockable(domain, blockableProperties);
+                        if (domain.find('/', 0) < domain.length()) {
+                            Apps.addBlockable(domain, blockableProperties);
+                        }
+                    }
+                    case Field.PAGE -> {
                         Text address = CommonValues.readName(in, Kind.PROPERTY);
                         stated |= !address.isEmpty();
                         hidesSite |= !sites.addBlockable(address, blockableProperties);
                     }
-                    case Field.BUNDLE ->
-                        blockableProperties.add(Kind.PROPERTY.key(CommonValues.readName(in, Kind.PROPERTY)));
+                    case Field.BUNDLE -> {
+                        Text bundle = CommonValues.readApp(in);
+                        blockableProperties.add(Apps.key(bundle));
+                        hidesSite |= !Apps.addBlockable(bundle, blockableProperties);
+                    }
+                    case Field.STOREURL -> Apps.addBlockable(CommonValues.readApp(in), blockableProperties);
                     default -> in.skip();
                 }
             }

@@ -48,7 +48,7 @@ public final class Place {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.COUNTRY -> readCountry(in);
-                case Field.CITY -> city = Kind.CITY.key(in.text());
+                case Field.CITY -> city = CommonValues.readKey(in, Kind.CITY);
                 case Field.REGION -> {
                     Text region = in.text();
                     regionLength = region.length() <= MAX_REGION_BYTES ? region.length() : 0;
@@ -61,7 +61,7 @@ public final class Place {
 
     private void readCountry(JsonValues in) {
         boolean scalar = in.atScalar();
-        country = Kind.COUNTRY.key(in.text());
+        country = CommonValues.readKey(in, Kind.COUNTRY);
         if (!scalar) {
             obscure();
         }

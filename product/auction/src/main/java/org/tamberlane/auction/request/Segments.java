@@ -71,8 +71,8 @@ public final class Segments {
         groups.size(header + GROUP_HEADER_WORDS);
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case Field.ID -> providerId = Kind.PROVIDER.key(in.text());
-                case Field.NAME -> name = Kind.PROVIDER.key(in.text());
+                case Field.ID -> providerId = CommonValues.readKey(in, Kind.PROVIDER);
+                case Field.NAME -> name = CommonValues.readKey(in, Kind.PROVIDER);
                 case Field.SEGMENT -> {
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                         readSegment(in);
@@ -89,7 +89,7 @@ public final class Segments {
     private void readSegment(JsonValues in) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ID) {
-                add(Kind.SEGMENT.key(in.text()));
+                add(CommonValues.readKey(in, Kind.SEGMENT));
             } else {
                 in.skip();
             }

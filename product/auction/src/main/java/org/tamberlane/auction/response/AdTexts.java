@@ -14,6 +14,7 @@ import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Protocols;
+import org.tamberlane.campaign.meaning.Vast;
 
 /**
  * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. They end its row: where its {@link TextPool}
@@ -140,8 +141,9 @@ public final class AdTexts {
 
     private static String writeMedia(int markupType, Creative.Media media, JsonOutput out) {
         out.raw(",\"mtype\":").number(markupType);
-        out.raw(",\"dur\":").number(Durations.of(media).longestSeconds());
-        int protocol = Protocols.needed(media);
+        Vast vast = Vast.of(media);
+        out.raw(",\"dur\":").number(Durations.of(media, vast).longestSeconds());
+        int protocol = Protocols.needed(media, vast);
         out.raw(",\"protocol\":").number(protocol == Protocols.UNKNOWN ? media.protocol() : protocol);
         return media.markup();
     }

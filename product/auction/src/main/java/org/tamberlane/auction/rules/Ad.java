@@ -2,6 +2,8 @@ package org.tamberlane.auction.rules;
 
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.CreativeLimits;
@@ -16,6 +18,7 @@ import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.Vast;
 
 /**
  * The rules for one creative, as one of the {@link Clauses}. Its code is the format and its operand the duration in
@@ -57,21 +60,25 @@ final class Ad {
     private Ad() {}
 
     static void write(Creative creative, Clauses out) {
-        int ad = switch (creative.format()) {
-            case Creative.Banner _ -> out.open(BANNER, 0);
-            case Creative.Video video ->
-                out.open(VIDEO, Durations.of(video.media()).longestSeconds());
-            case Creative.Audio audio ->
-                out.open(AUDIO, Durations.of(audio.media()).longestSeconds());
-            case Creative.Native _ -> out.open(NATIVE, 0);
-        };
-        int ofFormat = out.open(OF_FORMAT, 0);
         switch (creative.format()) {
-            case Creative.Banner banner -> BannerAd.write(banner, out);
-            case Creative.Video video -> MediaAd.write(video.media(), video, out);
-            case Creative.Audio audio -> MediaAd.write(audio.media(), null, out);
-            case Creative.Native parts -> NativeAssets.write(parts, out);
+            case Creative.Banner banner -> write(BANNER, 0, () -> BannerAd.write(banner, out), creative, out);
+            case Creative.Video video -> writeMedia(video.media(), video, creative, out);
+            case Creative.Audio audio -> writeMedia(audio.media(), null, creative, out);
+            case Creative.Native parts -> write(NATIVE, 0, () -> NativeAssets.write(parts, out), creative, out);
         }
+    }
+
+    private static void writeMedia(
+            Creative.Media media, Creative.@Nullable Video video, Creative creative, Clauses out) {
+        Vast vast = Vast.of(media);
+        int seconds = Durations.of(media, vast).longestSeconds();
+        write(video == null ? AUDIO : VIDEO, seconds, () -> MediaAd.write(media, vast, video, out), creative, out);
+    }
+
+    private static void write(int format, int seconds, Runnable formatsClauses, Creative creative, Clauses out) {
+        int ad = out.open(format, seconds);
+        int ofFormat = out.open(OF_FORMAT, 0);
+        formatsClauses.run();
         out.close(ofFormat);
         writeShared(creative, out);
         out.close(ad);
@@ -140,7 +147,7 @@ final class Ad {
         out.codes(ATTRIBUTES, Declarations.attributes(creative));
         out.codes(APIS, Declarations.apis(creative));
         if (creative.appBundle() != null) {
-            out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::blocked);
+            out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::ofApp);
         }
         int domains = out.open(DOMAINS, 0);
         out.addWithParents(Kind.PROPERTY, creative.domain());
@@ -165,7 +172,9 @@ final class Ad {
                 case INSECURE -> !opportunity.imp.secure;
                 case ATTRIBUTES -> !slot.blockedAttributes.containsAny(words, from, to);
                 case APIS -> slot.apis.containsAll(words, from, to);
-                case APP -> !limits.blockedApps.containsAny(words, from, to);
+                case APP ->
+                    !limits.blockedAdvertisers.containsAny(words, from, to)
+                            && !limits.blockedAdvertisers.contains(Apps.UNNAMED);
                 case DOMAINS -> !limits.blockedAdvertisers.containsAny(words, from, to);
                 case CATEGORIES -> hasAllowedCategories(words, clause, opportunity);
                 case UNCLEAR_CATEGORY -> limits.blockedCategories.categories().isEmpty();

@@ -27,7 +27,6 @@ public final class ExclusionKeys {
     // Added to the keys of what a request blocks, to tell them from those of where it comes from.
     private static final long IN_BCAT = 1;
     private static final long IN_BADV = 2;
-    private static final long IN_BAPP = 3;
 
     private ExclusionKeys() {}
 
@@ -42,7 +41,6 @@ public final class ExclusionKeys {
         keys.add(context.place().country);
         add(limits.blockedCodes, IN_BCAT, keys);
         add(limits.blockedAdvertisers, IN_BADV, keys);
-        add(limits.blockedApps, IN_BAPP, keys);
         addIf(context.page.hidesSite(), HIDDEN_SITE, keys);
         addIf(!context.showsAllSegments(), HIDDEN_SEGMENTS, keys);
         addIf(Countries.isUnclear(context.place().country), UNCLEAR_COUNTRY, keys);
@@ -94,8 +92,7 @@ public final class ExclusionKeys {
                         keys.add(words[at + 1] + IN_BCAT);
                     }
                 }
-                case Ad.DOMAINS -> addBody(words, clause, IN_BADV, keys);
-                case Ad.APP -> addBody(words, clause, IN_BAPP, keys);
+                case Ad.DOMAINS, Ad.APP -> addBody(words, clause, IN_BADV, keys);
                 case Ad.UNCLEAR_CATEGORY -> keys.add(HAS_BCAT);
                 case Ad.INSECURE -> keys.add(ALL_SECURE);
                 case Ad.LANGUAGE -> addIf(Clauses.end(words, clause) == clause + 1, HAS_WLANG, keys);

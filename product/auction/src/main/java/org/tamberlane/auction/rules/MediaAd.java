@@ -8,6 +8,7 @@ import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Protocols;
+import org.tamberlane.campaign.meaning.Vast;
 
 /** What is particular to a video or an audio spot, as {@link Clauses}. */
 final class MediaAd {
@@ -31,14 +32,14 @@ final class MediaAd {
 
     private MediaAd() {}
 
-    static void write(Creative.Media media, Creative.@Nullable Video video, Clauses out) {
+    static void write(Creative.Media media, Vast vast, Creative.@Nullable Video video, Clauses out) {
         out.keys(MIMES, Kind.MIME, media.mimes());
-        Durations durations = Durations.of(media);
+        Durations durations = Durations.of(media, vast);
         out.open(DURATION, durations.longestSeconds());
         if (durations.shortestSeconds() != durations.longestSeconds()) {
             out.open(DURATION, durations.shortestSeconds());
         }
-        out.open(PROTOCOL, Protocols.needed(media));
+        out.open(PROTOCOL, Protocols.needed(media, vast));
         writeDelivery(media, out);
         if (media.bitrateKbps() != 0) {
             out.open(BITRATE, media.bitrateKbps());

@@ -22,8 +22,6 @@ record Address(String name, boolean wildcard, String text, int restStart) {
     private static final int MAX_ENCODINGS = 3;
     private static final String OPENING = "\"'“”‘’<[(";
     private static final String CLOSING = "\"'“”‘’>])";
-    private static final String PLAY_STORE = "play.google.com";
-    private static final String PLAY_PATH = "/store/apps/details?";
 
     /** What browsers use. {@link java.net.IDN} is older, and turns straße.example into another domain. */
     private static final IDNA UTS_46 = IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_ASCII);
@@ -88,46 +86,6 @@ record Address(String name, boolean wildcard, String text, int restStart) {
     boolean hasPath() {
         int length = text.length() - restStart;
         return length > 2 || (length > 0 && !text.startsWith(length == 1 ? "/" : "/*", restStart));
-    }
-
-    /** The bundle of the app whose page in Google Play or the App Store it is, or leads to. Otherwise the empty text. */
-    String app() {
-        for (int slash = text.indexOf('/', restStart); slash >= 0; slash = text.indexOf('/', slash + 1)) {
-            String app = slash > 0 && (text.charAt(slash - 1) | 0x20) == 'm' ? appAt(slash) : "";
-            if (!app.isEmpty()) {
-                return app;
-            }
-        }
-        return "";
-    }
-
-    private String appAt(int path) {
-        if (endsAt(path, PLAY_STORE) && has(path, PLAY_PATH)) {
-            for (int at = path + PLAY_PATH.length(); at > 0; at = text.indexOf('&', at) + 1) {
-                if (has(at, "id=")) {
-                    int end = at + 3;
-                    while (end < text.length() && (isWordCharacter(text.charAt(end)) || text.charAt(end) == '.')) {
-                        end++;
-                    }
-                    return text.substring(at + 3, end);
-                }
-            }
-        } else if (endsAt(path, "apps.apple.com") || endsAt(path, "itunes.apple.com")) {
-            for (int at = path + 1; at < text.length() && text.charAt(at) != '?' && text.charAt(at) != '#'; at++) {
-                if (text.charAt(at) == '/' && has(at, "/id") && digitsEnd(text, at + 3) > at + 3) {
-                    return text.substring(at + 3, digitsEnd(text, at + 3));
-                }
-            }
-        }
-        return "";
-    }
-
-    private boolean endsAt(int end, String part) {
-        return has(end - part.length(), part);
-    }
-
-    private boolean has(int at, String part) {
-        return text.startsWith(part, at) || text.regionMatches(true, at, part, 0, part.length());
     }
 
     private static String unwrap(String text) {

@@ -6,15 +6,17 @@ import org.tamberlane.campaign.Creative;
 
 /** The least and the most that a video or audio spot lasts, by its {@code duration} and by its VAST. */
 public record Durations(int shortestSeconds, int longestSeconds) {
-    private static final Pattern ELEMENT = Pattern.compile(
-            "(?i)<(?:\\w++:)?Duration[^<>]*+>\\s*+(?:<!\\[CDATA\\[\\s*+)?(?:(?:(\\d{1,2}):)?(\\d{1,2}):)?(\\d{1,5}(?:\\.\\d{1,9})?)");
+    private static final Pattern TIME = Pattern.compile("(?:(?:(\\d{1,2}):)?(\\d{1,2}):)?(\\d{1,5}(?:\\.\\d{1,9})?)");
 
     /** Encoders overshoot by a frame or two, so a length is rounded to the nearest second. */
-    public static Durations of(Creative.Media media) {
+    public static Durations of(Creative.Media media, Vast vast) {
         int shortest = media.durationSeconds();
         int longest = shortest;
-        for (Matcher stated = ELEMENT.matcher(media.markup()); stated.find(); ) {
-            int seconds = (int) Math.round(3600 * part(stated, 1) + 60 * part(stated, 2) + part(stated, 3));
+        for (String duration : vast.durations) {
+            Matcher stated = TIME.matcher(duration);
+            int seconds = stated.lookingAt()
+                    ? (int) Math.round(3600 * part(stated, 1) + 60 * part(stated, 2) + part(stated, 3))
+                    : 0;
             if (seconds > 0) {
                 shortest = Math.min(shortest, seconds);
                 longest = Math.max(longest, seconds);

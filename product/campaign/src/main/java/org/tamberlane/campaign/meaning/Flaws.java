@@ -116,7 +116,8 @@ public final class Flaws {
 
     private void checkMedia(String path, Creative.Media media) {
         checkMarkup(path + "markup", media.markup());
-        int protocol = Protocols.needed(media);
+        Vast vast = Vast.of(media);
+        int protocol = Protocols.needed(media, vast);
         if (protocol != media.protocol()) {
             warn(
                     path + "protocol",
@@ -125,7 +126,7 @@ public final class Flaws {
                             + (protocol == Protocols.UNKNOWN ? "any protocol" : "protocol " + protocol)
                             + " is allowed");
         }
-        Durations durations = Durations.of(media);
+        Durations durations = Durations.of(media, vast);
         if (durations.shortestSeconds() != durations.longestSeconds()) {
             warn(
                     path + "duration",

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads domains and app bundles as people and exchanges write them, into the one spelling by which they are compared. */
 public final class PropertyNames {
+    /** The fault of a store's page that stands for some app, and does not say which. */
+    public static final String HIDES_BUNDLE = "is a store's page that does not show an app's bundle; write the bundle";
+
     private static final int MAX_ADDRESS_LENGTH = 2048;
     private static final int MAX_COPIES = 3;
 
@@ -26,6 +29,12 @@ public final class PropertyNames {
         for (char c = 0; c < UNTIDY.length; c++) {
             UNTIDY[c] = c <= ' ' || ",;|\\".indexOf(c) >= 0;
         }
+    }
+
+    private enum Use {
+        BLOCK,
+        TARGET,
+        APP
     }
 
     private PropertyNames() {}
@@ -66,25 +75,30 @@ public final class PropertyNames {
 
     /** A block covers a whole site and its subdomains, so a path or a leading {@code *.} takes nothing from it. */
     public static Reading blocked(String entry) {
-        return read(entry, true);
+        return read(entry, Use.BLOCK);
     }
 
     /** A target is one whole site or app. */
     public static Reading targeted(String entry) {
-        return read(entry, false);
+        return read(entry, Use.TARGET);
     }
 
-    private static Reading read(String entry, boolean blocks) {
+    /** What a block of an app is held against. Its page in a store names it alone, and not the store's site. */
+    public static Reading ofApp(String bundle) {
+        return read(bundle, Use.APP);
+    }
+
+    private static Reading read(String entry, Use use) {
         if (isPlain(entry)) {
             return Reading.of(entry);
         }
         List<String> names = new ArrayList<>(1);
         String fault = null;
         if (isOneTidyWord(entry)) {
-            fault = readPart(entry, blocks, names);
+            fault = readPart(entry, use, names);
         } else {
-            for (String part : SEPARATORS.split(tidy(entry))) {
-                String faultOfPart = part.isEmpty() ? null : readPart(part, blocks, names);
+            for (String part : SEPARATORS.split(tidy(entry).replace("&amp;", "&"))) {
+                String faultOfPart = part.isEmpty() ? null : readPart(part, use, names);
                 fault = faultOfPart != null ? faultOfPart : fault;
             }
         }
@@ -100,13 +114,27 @@ public final class PropertyNames {
     }
 
     /** Adds the names that one address stands for, or says why it can't. */
-    private static @Nullable String readPart(String part, boolean blocks, List<String> names) {
+    private static @Nullable String readPart(String part, Use use, List<String> names) {
         Address address = part.length() > MAX_ADDRESS_LENGTH ? Address.NONE : Address.parse(part);
-        String app = address.app();
+        String app = AppStores.ofGoogleOrApple(address);
         if (!app.isEmpty()) {
             names.add(app);
-        } else if (address.name().isEmpty()
-                || (address.hasPath() && address.name().indexOf('.') < 0)) {
+            return null;
+        }
+        if (use == Use.TARGET) {
+            return readSite(part, address, false, names);
+        }
+        app = AppStores.ofOthers(address);
+        if (!app.isEmpty()) {
+            names.add(app);
+        }
+        boolean namesSite = app.isEmpty() || (use == Use.BLOCK && address.name().contains("."));
+        String fault = namesSite ? readSite(part, address, true, names) : null;
+        return AppStores.hidesBundle(address) ? HIDES_BUNDLE : fault;
+    }
+
+    private static @Nullable String readSite(String part, Address address, boolean blocks, List<String> names) {
+        if (address.name().isEmpty() || (address.hasPath() && address.name().indexOf('.') < 0)) {
             return part.contains("*") ? "has a wildcard that can't be matched; list each domain" : NO_NAME;
         } else if (address.hasPath() && !blocks) {
             return "names a part of a site, but only a whole site can be bought, as " + address.name();

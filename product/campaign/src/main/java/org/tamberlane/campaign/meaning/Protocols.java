@@ -16,17 +16,19 @@ public final class Protocols {
     private static final List<Integer> INLINE = List.of(1, 2, 3, 7, 11, 13, 15);
     private static final List<Integer> WRAPPED = List.of(4, 5, 6, 8, 12, 14, 16);
 
-    private static final Pattern VERSION =
-            Pattern.compile("(?i)<(?:\\w++:)?VAST\\s(?:[^<>]*?\\s)??version\\s*+=\\s*+[\"']\\s*+(\\d++)(\\.\\d++)?");
-    private static final Pattern WRAPPER = Pattern.compile("(?i)<(?:\\w++:)?Wrapper[\\s>]");
+    private static final Pattern VERSION = Pattern.compile("(\\d++)(\\.\\d++)?");
 
     private Protocols() {}
 
     /** The declared one, unless the markup is of a later version or is a wrapper. */
-    public static int needed(Creative.Media media) {
+    public static int needed(Creative.Media media, Vast vast) {
         int declared = Math.max(INLINE.indexOf(media.protocol()), WRAPPED.indexOf(media.protocol()));
         int version = declared;
-        for (Matcher stated = VERSION.matcher(media.markup()); stated.find(); ) {
+        for (String text : vast.versions) {
+            Matcher stated = VERSION.matcher(text);
+            if (!stated.lookingAt()) {
+                continue;
+            }
             int each = VERSIONS.indexOf(stated.group(1) + (stated.group(2) == null ? ".0" : stated.group(2)));
             if (each < 0) {
                 return UNKNOWN;
@@ -36,8 +38,7 @@ public final class Protocols {
         if (version < 0) {
             return media.protocol();
         }
-        boolean wrapped = WRAPPED.contains(media.protocol())
-                || WRAPPER.matcher(media.markup()).find();
+        boolean wrapped = WRAPPED.contains(media.protocol()) || vast.wrapper;
         return (wrapped ? WRAPPED : INLINE).get(version);
     }
 }

@@ -1,0 +1,34 @@
+package org.tamberlane.auction.key;
+
+import org.tamberlane.auction.json.Text;
+import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.Reading;
+
+/** The names of a request's app, which may be given as its page in a store. */
+public final class Apps {
+    /** Stands in a request's block list for a store's page that does not say which app it shows. */
+    public static final long UNNAMED = Kind.PROPERTY.key("an unnamed app");
+
+    private Apps() {}
+
+    /** The key by which it is targeted. */
+    public static long key(Text bundle) {
+        if (Kind.PROPERTY.isPlain(bundle)) {
+            return Kind.PROPERTY.key(bundle);
+        }
+        Reading reading = PropertyNames.ofApp(Kind.untidyStart(bundle));
+        return reading.fault() == null && reading.values().size() == 1
+                ? Kind.PROPERTY.key(reading.values().getFirst())
+                : Kind.PROPERTY.key(bundle);
+    }
+
+    /** Adds the names under which it may be blocked. False if it is a page that hides the bundle. */
+    public static boolean addBlockable(Text name, KeySet keys) {
+        if (Kind.PROPERTY.addPlain(name, keys)) {
+            return true;
+        }
+        Reading reading = PropertyNames.ofApp(Kind.untidyStart(name));
+        reading.values().forEach(each -> keys.add(Kind.PROPERTY.key(each)));
+        return !PropertyNames.HIDES_BUNDLE.equals(reading.fault());
+    }
+}

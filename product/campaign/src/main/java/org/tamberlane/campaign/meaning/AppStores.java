@@ -1,0 +1,102 @@
+package org.tamberlane.campaign.meaning;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Knows where the app stores' addresses name an app. Each answer is the app's id, or the empty text. */
+final class AppStores {
+    private static final Pattern PLAY = pattern(
+            "play\\.google\\.com(?::443)?/(?:store|work)/apps/details|market\\.android\\.com/details|^market://details");
+    private static final Pattern PLAY_ID = pattern("[?&]id=([\\w.]++)");
+
+    private static final Pattern APPLE =
+            pattern("(?:apps|itunes)\\.apple\\.com(?::443)?(?=/)(?!(?:/\\w\\w)?/(?:developer|artist)/)");
+    private static final Pattern APPLE_ID =
+            pattern("/id(\\d++)(?![\\w-]|/id\\d)|/app/(?:[^/?#]++/)?(\\d{6,}+)(?![\\w/-])|[?&]id=(\\d++)");
+
+    /** The end of such an address, copied with its query. */
+    private static final Pattern TAIL = pattern("(?:id)?(\\d{5,}+)[?&]|(\\w++\\.[\\w.]++)&\\w++=");
+
+    private static final List<Store> OTHERS = List.of(
+            new Store("roku.", "/details/(\\w++)"),
+            new Store("amazon.", "/(?:dp|gp/product|gp/aw/d)/(\\w{10})\\b|[?&]asin=(\\w++)|/android\\?p=([\\w.]++)"),
+            new Store("amzn:", "[?&](?:p|asin)=([\\w.]++)"),
+            new Store("samsung.", "/(?:appstore/app|detail)/(G\\d++|\\w++\\.[\\w.]++)|[?&]appId=([\\w.]++)"),
+            new Store("lgappstv.", "[?&]appId=([\\w.]++)"),
+            new Store("vizio.", "[?&]appId=([\\w.-]++)"),
+            new Store("microsoft.", "/(9\\w{11}|XP\\w{12})(?![\\w-])"),
+            new Store("xbox.", "/(9\\w{11})(?![\\w-])"),
+            new Store("playstation.", "/product/([\\w-]++)"),
+            new Store("huawei.", "/app/(C\\d++)"));
+
+    /** These show only apps. Roku's newer pages have a hash in place of the bundle. */
+    private static final Pattern ONLY_APPS =
+            pattern("(?:(?:apps|itunes)\\.apple\\.com|apple\\.co|play\\.app\\.goo\\.gl)/"
+                    + "|play\\.google\\.com/store/apps/|channelstore\\.roku\\.com/(?!(?:[\\w-]++/)?details/\\d++\\b)");
+
+    private AppStores() {}
+
+    /** @param mark a label of its hosts with the dot after it, or its scheme */
+    private record Store(String mark, Pattern id) {
+        Store(String mark, String id) {
+            this(mark, pattern(id));
+        }
+
+        boolean has(Address address) {
+            int label = address.name().lastIndexOf(mark);
+            return label == 0
+                    || (label > 0 && address.name().charAt(label - 1) == '.')
+                    || address.text().startsWith(mark);
+        }
+    }
+
+    /** The app whose page in Google Play or the App Store it is, or leads to. */
+    static String ofGoogleOrApple(Address address) {
+        String text = address.text();
+        if (!address.hasPath() && !address.name().isEmpty()) {
+            return "";
+        }
+        Matcher store = PLAY.matcher(text);
+        if (store.find()) {
+            return find(PLAY_ID, text, store.end());
+        }
+        if (store.usePattern(APPLE).find(0)) {
+            return find(APPLE_ID, text, store.end());
+        }
+        return store.usePattern(TAIL).reset().lookingAt() ? id(store) : "";
+    }
+
+    /** The app that it shows in another store, whose site may hold more than apps. */
+    static String ofOthers(Address address) {
+        for (Store store : OTHERS) {
+            if (store.has(address)) {
+                return find(store.id(), address.text(), address.restStart());
+            }
+        }
+        return "";
+    }
+
+    /** For an address that names no app of Google's or Apple's: whether it stands for apps whose bundles it does not show. */
+    static boolean hidesBundle(Address address) {
+        return address.hasPath()
+                && ONLY_APPS.matcher(address.name() + address.rest()).lookingAt();
+    }
+
+    private static String find(Pattern id, String text, int from) {
+        Matcher found = id.matcher(text);
+        return found.find(from) ? id(found) : "";
+    }
+
+    private static String id(Matcher found) {
+        int group = 1;
+        while (found.group(group) == null) {
+            group++;
+        }
+        return found.group(group);
+    }
+
+    private static Pattern pattern(String regex) {
+        return Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
+    }
+}
