@@ -285,6 +285,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-import-on-slow-links-stops-bids](bug-import-on-slow-links-stops-bids.md) | An import over very slow links between ledger nodes stops the shard's bidding |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
+| [bug-input-that-reads-two-ways](bug-input-that-reads-two-ways.md) | A typed budget, a range of hours and a decomposed name were misread |
 | [bug-jdk-26-cuts-long-answers](bug-jdk-26-cuts-long-answers.md) | On JDK 26, a command's answer would end after 60 s |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |

@@ -27,4 +27,20 @@ The first three are the plainest breach, though OpenRTB wants a bundle there and
 
 **Script.** `auction_blocked_app_gets_bids.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** Both sides now go through `PropertyNames`, and `AppStores` holds what is known of each store's addresses. A key drops `id` before a number, as it drops `www.`.
+A block of another store's page keeps its site as well as the app, since a page at Amazon may be a kettle. On the other side such a page names only the app, or one block would stop every app of that store.
+
+**The same kind.** `app.storeurl` was never read, so a block of the very page that the request stated did nothing. An app in `badv` was not held against `app_bundle`, nor a site in `bapp` against `domain`, though the docs give both lists one meaning; they are now one set.
+Apple's `/id3-editor/id123` was read as app 3, `itunes.apple.com/id123` as no app, and a developer's page as an app. `market://` and `com.foo&hl=en` named nothing.
+A page that hides its bundle is refused in a campaign, stops blocking campaigns as a bundle, and stops creatives with an `app_bundle` in `bapp`.
+
+**A wrong guess.** I thought that a creative's `domain` could be a store's page too. A write already refuses that.
+
+**Not done.** A page of a store that we don't know still stands for its site. Nothing can link an app's two ids unless the request states both. But for those in the samples, the stores' addresses were written from a model's memory.
+
+**Test.** `SpellingsTest`, whose 28 pairs of spellings all failed first. Each is tried on both sides, in `blocked_properties`, `bapp` and `badv`.
+
+**Cost.** A request's `storeurl` is parsed, which makes garbage, once a campaign with `blocked_properties` asks about it. That was not timed.
+The 40 sample requests were sent to twelve broad campaigns in turn, of four formats and with no block, blocked properties or blocked segments. They got 58 bids before and after, and the same reason for each no-bid.
+
+**By the way.** The rehearsal now draws store pages, and that moved `RehearsalTest`'s draws onto an old fault of the template: one request in 400 had a number such as `024`, which is no JSON. The template is mended.

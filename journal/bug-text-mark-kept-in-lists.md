@@ -14,4 +14,9 @@
 
 **Script.** `admin_text_mark_kept_in_lists.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** `TextMarks` takes off a formula that only quotes text, in any cell or entry, and an apostrophe before what a spreadsheet would rewrite. Taking off every apostrophe would have broken `'s-Hertogenbosch`.
+Any other entry that starts with an apostrophe, a quotation mark or `=` could be either, and is refused, except in the lists of places and properties. An export writes a list with such an entry as JSON, which an import takes as it stands.
+
+**Test.** Thirteen cases in `CsvTest` failed first. Its property test of exports already draws apostrophes, quotation marks and `=`.
+
+**Cost.** An older export with a list such as `'gold|silver` is refused, and in `'007|8` it loses the apostrophe. A mark that was stored earlier stays, since it can't be told from an id.

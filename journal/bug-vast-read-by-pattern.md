@@ -14,4 +14,13 @@
 
 **Script.** `auction_vast_read_by_pattern.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** `Vast` reads the markup with jsoup's XML parser, which already looked for HTTP loads. A strict parser would refuse the many stored VASTs that have a bare `&`. This one takes any text, reads no document type and fetches nothing.
+Extensions and `AdParameters` are skipped. The books never read markup, so the log replays as it did.
+
+The patterns also erred the other way. They missed a duration behind a comment or with character references, a version behind `a=">"`, and `<Wrapper/>`.
+
+**What failed.** With no limit on depth, 9,000 open tags and as many stray end tags took 73 ms to index, against 12 before. With a depth of 32 they take 11.
+
+**Test.** `VastTest`, in which 11 of 17 cases failed first.
+
+**Cost.** In one rough timing, a VAST of 2.6 KB was indexed in 0.2 ms, where it took 0.3. The worst that was found, one element with 10,000 attributes, takes 30 ms, where it took 9.

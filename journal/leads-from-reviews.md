@@ -17,9 +17,6 @@ Models found these by reading, or saw them once while they tested something else
 
 **Input and balancers**
 
-- The console saves a typed `1.500` as $1.50.
-- An import reads `2027-03-01 09:00-17:00` as a time with an offset.
-- A city in decomposed Unicode does not match its composed spelling.
 - An nginx reload closes idle connections, so a request in flight may get no answer.
 - HAProxy sent 13 of 5,035 large relayed bids late on busy processors, and 2 of 6,637 on quieter ones.
 
