@@ -88,6 +88,30 @@ core.register_converters("thread_awake_ms", function(pass_began_ms)
     return tonumber(pass_began_ms) - thread_lag_ms()
 end)
 
+-- The first byte of a request on a connection that has had an answer.
+-- HAProxy times the idle spell by its passes. That gives a time of day only if no pause has been left out since.
+
+local ROUNDING_MS = 2
+-- What is read this soon after a pause may have come during it.
+local CATCHING_UP_MS = 50
+-- How far the wall clock is ahead of the passes, and the pass in which this thread first saw that.
+local left_out, left_out_since = math.huge, 0
+
+core.register_converters("pass_ms", pass_ms)
+
+-- Returns 0 if it can't tell.
+core.register_fetches("first_byte_ms", function(txn)
+    local pass = pass_ms()
+    local ahead = txn.f:date(0, "ms") - pass
+    if math.abs(ahead - left_out) > ROUNDING_MS then
+        left_out, left_out_since = ahead, pass
+    end
+    local first_byte = txn:get_var("sess.answered_pass") + txn:get_var("txn.idle")
+    -- If it has only just been read, `awake` still shows any pause.
+    local is_new = pass - first_byte <= ROUNDING_MS
+    return (is_new or first_byte > left_out_since + CATCHING_UP_MS) and first_byte + ahead or 0
+end)
+
 -- Notices whose senders left.
 -- HAProxy's HTTP side drops what it has read from a connection that fails. So a filter on the relay in front of it
 -- notes each request line, and strikes it off when its answer passes. Those that remain at the end are sent again.

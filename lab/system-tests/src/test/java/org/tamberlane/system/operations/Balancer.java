@@ -100,15 +100,21 @@ final class Balancer implements AutoCloseable {
     }
 
     static Balancer nginx(Path dir, List<Bidder> bidders, Front front) throws Exception {
-        return nginx(dir, bidders, front, "master_process off;");
+        return nginx(dir, bidders, front, "master_process off;", "");
     }
 
     /** Signals go to its master process. */
     static Balancer reloadableNginx(Path dir, List<Bidder> bidders) throws Exception {
-        return nginx(dir, bidders, Front.PLAIN, "");
+        return nginx(dir, bidders, Front.PLAIN, "", "");
     }
 
-    private static Balancer nginx(Path dir, List<Bidder> bidders, Front front, String settings) throws Exception {
+    /** Ends each connection at this age, and not after an hour. */
+    static Balancer nginxWithKeepaliveTime(Path dir, List<Bidder> bidders, int millis) throws Exception {
+        return nginx(dir, bidders, Front.PLAIN, "master_process off;", "keepalive_time " + millis + "ms;");
+    }
+
+    private static Balancer nginx(Path dir, List<Bidder> bidders, Front front, String settings, String httpSettings)
+            throws Exception {
         int port = freePort();
         List<String> folders = Stream.of("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
                 .map(kind -> kind + "_temp_path " + dir.resolve("nginx-temp") + ";")
@@ -119,7 +125,7 @@ final class Balancer implements AutoCloseable {
                 .replace("listen 8080", front == Front.PLAIN ? "listen 8080" : tls)
                 .replace("listen 8080", "listen 127.0.0.1:" + port)
                 .replace("worker_processes auto", "worker_processes 1")
-                .replace("\nhttp {", "\nhttp { " + String.join(" ", folders));
+                .replace("\nhttp {", "\nhttp { " + httpSettings + String.join(" ", folders));
         Path file = Files.writeString(dir.resolve("nginx.conf"), text);
         String foreground = "daemon off; " + settings + " pid " + dir.resolve("nginx.pid") + ";";
         return new Balancer(

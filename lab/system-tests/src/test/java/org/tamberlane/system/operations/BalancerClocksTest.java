@@ -154,6 +154,37 @@ class BalancerClocksTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void aPauseOfHaproxyAgesOnlyTheRequestsThatHadBegun(boolean isUsed, boolean afterWin) throws Exception {
+        try (Balancer balancer = Balancer.patientHaproxy(dir, Collections.nCopies(3, standIn.bidder()))) {
+            // A busy machine may date any request too early.
+            TestCluster.await("a date after the pause", PATIENCE, () -> {
+                try (Socket idle = balancer.connect();
+                        Socket begun = balancer.connect()) {
+                    for (Socket exchange : isUsed ? List.of(idle, begun) : List.<Socket>of()) {
+                        send(exchange, afterWin ? win("opening") : bidRequest("opening"));
+                        head(exchange);
+                    }
+                    send(begun, bidRequest("begun").substring(0, 20));
+                    Thread.sleep(50);
+                    balancer.signal("STOP");
+                    long paused = System.currentTimeMillis();
+                    Thread.sleep(SLOW_MILLIS);
+                    balancer.signal("CONT");
+                    Thread.sleep(100);
+                    long sent = System.currentTimeMillis();
+                    send(idle, bidRequest("idle"));
+                    head(idle);
+                    send(begun, bidRequest("begun").substring(20));
+                    head(begun);
+                    assertThat(standIn.stamps.get("begun")).isLessThan(paused + SLOW_MILLIS / 2);
+                    return standIn.stamps.get("idle") > sent - 50;
+                }
+            });
+        }
+    }
+
     /** The pause is a rule that spins, before the deadline is checked. */
     @Test
     void haproxySeesAPauseInsideOnePass() throws Exception {
@@ -207,6 +238,29 @@ class BalancerClocksTest {
                 assertThat(standIn.stamps.getOrDefault("second", 0L)).isLessThan(sent + 100);
                 return standIn.stamps.containsKey("second");
             });
+        }
+    }
+
+    @Test
+    void knownIssueHaproxyMissesAPauseInWhichOnlyARequestsStartCame() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
+                Socket first = balancer.connect();
+                Socket second = balancer.connect()) {
+            send(second, bidRequest("opening"));
+            head(second);
+            send(first, bidRequest("first"));
+            Thread.sleep(50);
+            send(second, bidRequest("split").substring(0, 20));
+            long began = System.currentTimeMillis();
+            head(first);
+            Thread.sleep(100);
+            send(second, bidRequest("split").substring(20));
+            head(second);
+            // A busy machine may date any request early, or answer in the bidder's place.
+            long stamp = standIn.stamps.getOrDefault("split", 0L);
+            if (stamp >= began + 100) {
+                expectToFail(() -> assertThat(stamp).isLessThan(began + 100));
+            }
         }
     }
 

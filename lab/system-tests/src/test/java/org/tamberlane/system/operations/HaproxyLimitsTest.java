@@ -121,6 +121,18 @@ class HaproxyLimitsTest {
     }
 
     @Test
+    void aStoppingOneSendsOnThePipelinedWinsOfASenderThatStays() throws Exception {
+        try (Balancer balancer = start("");
+                Socket sender = balancer.connect()) {
+            send(sender, win("slow").repeat(5) + win("last"));
+            TestCluster.await("the first win", Duration.ofSeconds(20), () -> standIn.wins.contains("slow"));
+            balancer.signal("USR1");
+            assertThat(balancer.awaitExitStatus()).isZero();
+            assertThat(standIn.wins).contains("last");
+        }
+    }
+
+    @Test
     void aStoppingOneSendsOnAWinThatComesWithTheEndOfItsLastConnection() throws Exception {
         try (Balancer balancer = start("")) {
             connect(balancer, 1);

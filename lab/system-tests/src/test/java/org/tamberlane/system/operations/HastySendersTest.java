@@ -112,6 +112,67 @@ class HastySendersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"stays", "closes", "resets"})
+    void nginxKeepsPipelinedWinsThroughAStop(String senderThen) throws Exception {
+        try (Balancer balancer = Balancer.reloadableNginx(dir, Collections.nCopies(3, sound));
+                Socket sender = balancer.connect()) {
+            send(sender, win("slow").repeat(3) + bidRequest("between") + win("last"));
+            TestCluster.await("the first win", PATIENCE, () -> wins.contains("slow"));
+            if (!senderThen.equals("stays")) {
+                sender.setSoLinger(senderThen.equals("resets"), 0);
+                sender.getOutputStream().close();
+            }
+            balancer.signal("QUIT");
+            TestCluster.await("the last win", PATIENCE, () -> wins.contains("last"));
+        }
+    }
+
+    /** The dead one is the first that it has tried. */
+    @Test
+    void aStoppingNginxTakesPipelinedWinsPastADeadBidder() throws Exception {
+        var dead = new Bidder(Balancer.freePort(), sound.healthPort());
+        try (Balancer balancer = Balancer.reloadableNginx(dir, List.of(dead, sound, dead));
+                Socket sender = balancer.connect()) {
+            send(sender, win("slow").repeat(3) + win("last"));
+            TestCluster.await("the first win", PATIENCE, () -> wins.contains("slow"));
+            balancer.signal("QUIT");
+            TestCluster.await("the last win", PATIENCE, () -> wins.contains("last"));
+        }
+    }
+
+    @Test
+    void nginxKeepsPipelinedWinsWhenTheirConnectionGetsTooOld() throws Exception {
+        try (Balancer balancer = Balancer.nginxWithKeepaliveTime(dir, Collections.nCopies(3, sound), 300);
+                Socket sender = balancer.connect()) {
+            send(sender, win("slow") + win("next") + win("last"));
+            // An answer that does not say that it is the last must be followed by another.
+            for (String head = ""; !head.contains("Connection: close"); ) {
+                head = head(sender);
+                assertThat(head).startsWith("HTTP/1.1 204");
+            }
+            TestCluster.await("the last win", PATIENCE, () -> wins.contains("last"));
+        }
+    }
+
+    /** The wait stands for the time that the win, and the news of the close, spend on their ways. */
+    @Test
+    void knownIssueAnNginxReloadDropsAWinOnItsWayOverAnIdleConnection() throws Exception {
+        try (Balancer balancer = Balancer.reloadableNginx(dir, Collections.nCopies(3, sound));
+                Socket sender = balancer.connect()) {
+            send(sender, win("opening"));
+            head(sender);
+            balancer.signal("HUP");
+            Thread.sleep(500);
+            send(sender, win("crossing"));
+            Thread.sleep(300);
+            // A busy machine may reload later.
+            if (!wins.contains("crossing")) {
+                expectToFail(() -> assertThat(wins).contains("crossing"));
+            }
+        }
+    }
+
     @Test
     void knownIssueHaproxyDropsWinsOnAConnectionThatBeganWithABidRequest() throws Exception {
         try (Balancer balancer = start("haproxy", Collections.nCopies(3, sound), Front.PLAIN)) {
