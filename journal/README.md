@@ -293,7 +293,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
-| [bug-nginx-stop-drops-pipelined-wins](bug-nginx-stop-drops-pipelined-wins.md) | A graceful stop of nginx drops pipelined wins |
+| [bug-nginx-stop-drops-pipelined-wins](bug-nginx-stop-drops-pipelined-wins.md) | A graceful stop of nginx dropped pipelined wins, and a reload closes idle connections |
 | [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
 | [bug-plan-below-zero](bug-plan-below-zero.md) | A plan below zero made an entry that no replica could read |

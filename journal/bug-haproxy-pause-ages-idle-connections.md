@@ -16,4 +16,15 @@ which leaves out pauses of the process, as haproxy.lua notes. So the sum is earl
 
 **Script.** `wire_haproxy_pause_ages_idle_connections.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** The cause is as read, for pauses of over 100 ms that fall inside a poll. Each answer now notes the time by HAProxy's own clock, which with `%Ti` gives the next first byte on that clock.
+That becomes a time of day if the byte has only just been read, or if the two clocks have kept their distance since 50 ms before it. Otherwise the earlier date stands.
+
+**Rejected.** Adding every pause to the date would let a late bid through when the pause follows the first byte. `%TR` would give the request's age, but is not set until the rules have run.
+
+**Test.** `BalancerClocksTest.aPauseOfHaproxyAgesOnlyTheRequestsThatHadBegun`, which failed first on connections that had had an answer. The script went from 20 of 20 requests with no bid to none.
+
+**Cost.** One more call to Lua for each answer, which was not measured. A request that comes in parts may still get a no-bid, if it is among its thread's first after the pause.
+
+**Found on the way, and not fixed.** The fixer, a model, compared dates under random pauses. If a request's start comes in a pause that HAProxy's clock counts, and its end after `awake` has caught up, it is dated from the pause's end.
+In a stall of 300 ms the date was 233 ms late before this fix, and 230 ms after it. A fix would have to remember what `awake` was at the first byte, and none was tried.
+`knownIssueHaproxyMissesAPauseInWhichOnlyARequestsStartCame` shows it.

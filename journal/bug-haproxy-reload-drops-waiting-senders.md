@@ -21,4 +21,15 @@ deploy/load-balancer/haproxy.lua), but the old process has closed its inner sock
 
 **Script.** `wire_haproxy_reload_drops_waiting_senders.py`.
 
-**Fix.** The [fixes for a soft stop](bug-balancer-reloads-and-stops.md) did not end this: 65 and 95 of 100 wins are still lost.
+**First attempt.** The [fixes for a soft stop](bug-balancer-reloads-and-stops.md) did not end this: 65 and 95 of 100 wins are still lost.
+
+**The real cause.** The old process did not exit with the queue. HAProxy had closed only its half of the connection, and the relay hands notices to the couriers when both halves have ended.
+So they waited for the sender to close, or for the timeout of 110 s, and were lost if the process was killed before that.
+
+**Fix.** `timeout client-fin 1s` ends such a connection. Handing the notices over when the answers end was rejected, as more may come after that.
+
+**Test.** `HaproxyLimitsTest.aStoppingOneSendsOnThePipelinedWinsOfASenderThatStays`, in which HAProxy at first never exited. The script loses no win now.
+
+**Cost.** From reading: a client that takes nothing for a second, on a connection that HAProxy is closing, loses what the kernel has no room for.
+
+**Left, from reading.** A connection that is not relayed still loses the wins behind its last answer.

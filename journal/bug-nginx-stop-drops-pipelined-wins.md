@@ -16,4 +16,30 @@ is already closed, so the `assert` fails and the bytes are dropped. The server's
 
 **Script.** `wire_nginx_stop_drops_pipelined_wins.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** If nginx's own port gives no answer, the notices go straight to the bidders, pipelined, and those that one leaves unanswered or only spools go to the next.
+Lua can't list an upstream's servers, so each worker remembers the addresses that it has tried.
+
+**Rejected.** Subrequests would use nginx's own routes, but by its source they end with the first once a write to the sender has failed. A second list of bidders would need a resolver, and would go stale.
+
+**The same mistake elsewhere.** nginx also ends a connection at `keepalive_time` and `keepalive_requests`. The rest is now sent on whenever nginx closes a connection that the client wanted kept.
+A connection that got too old while a request was under way was closed after an answer that said `keep-alive`. It now lasts until the next answer.
+Our first check asked for the HTTP version, which nginx sets to 0.9 in a `post_action`.
+
+**Tests.** In `HastySendersTest`: `nginxKeepsPipelinedWinsThroughAStop`, `aStoppingNginxTakesPipelinedWinsPastADeadBidder` and `nginxKeepsPipelinedWinsWhenTheirConnectionGetsTooOld`. They failed first. The script went from 90 of 100 wins lost to none.
+
+**Cost.** One more variable is read for each request, which was not measured. A connection that nginx ends stays 100 ms longer, and its pipelined bid requests are bid on with nobody to hear it.
+
+**Left, from reading.** The way straight to the bidders is plain HTTP, and misses any bidder that the worker has never tried.
+
+## A reload closes idle connections: not fixed
+
+A review suspected this, and the fixer, a model, reproduced it. Twenty senders each sent a win every 5 ms or so to a stand-in, and first checked that their connection was open.
+In 16 reloads, 12 of 7,468 got no answer and 11 of those reached no bidder. With no reload none was lost, and HAProxy lost none of 30,978.
+
+A leaving worker closes its idle connections before any Lua runs. We found no safe way round that, and built none of these:
+
+- Clearing the connection's `idle` bit means writing into a structure whose layout changes between versions, and a stop would take 110 s.
+- Waiting for the next request in the `post_action` needs the raw socket, which ends keep-alive.
+- `keepalive_min_timeout` is made for this, but needs nginx 1.27.4, and the file must load on 1.22.
+
+`HastySendersTest.knownIssueAnNginxReloadDropsAWinOnItsWayOverAnIdleConnection` shows it.

@@ -17,7 +17,6 @@ Models found these by reading, or saw them once while they tested something else
 
 **Input and balancers**
 
-- An nginx reload closes idle connections, so a request in flight may get no answer.
 - HAProxy sent 13 of 5,035 large relayed bids late on busy processors, and 2 of 6,637 on quieter ones.
 
 **Checks**
