@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.audit.admin.WinLine;
+import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.exchange.Json;
 
@@ -120,6 +121,7 @@ class NoticeRulingsTest {
             file = cluster.nodes().file();
             AdminApi admin = Audit.adminApi(file);
             admin.client().write("POST", "/v1/campaigns", campaign("rich", "1000"));
+            awaitBiddersAtTheirOwnBrokers();
             JsonNode corrected = bid("rich");
             assertThat(win(corrected, "%24%7BAUCTION_PRICE%7D")).isEqualTo(204);
             assertThat(win(corrected, "0.50")).isEqualTo(204);
@@ -173,6 +175,21 @@ class NoticeRulingsTest {
                     ofSeconds(20),
                     () -> bid("rich").get("exp").asInt() == 1_740);
         }
+    }
+
+    /** A bidder starts at any broker. Were that the one to be cut off, its silence would keep the bid's money. */
+    private void awaitBiddersAtTheirOwnBrokers() throws Exception {
+        TestCluster.await("each broker to keep one bidder for longer than a move back takes", ofSeconds(60), () -> {
+            for (int second = 0; second < 4; second++) {
+                Thread.sleep(ofSeconds(1));
+                for (ClusterFile.Node broker : file.withRole("broker")) {
+                    if (Metrics.sum(broker, "tamberlane_broker_bidder_leases") != 1) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        });
     }
 
     private static String campaign(String id, String budget) {
