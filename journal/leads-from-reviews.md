@@ -21,8 +21,6 @@ Models found these by reading, or saw them once while they tested something else
 
 **Checks**
 
-- `NoticeCommitterTest.tick` ticks twice for every caller, which would hide a delay of one tick.
-- `FailedSeedsTest` accepts any shortfall of throughput for seed 186327310378804, which commits 81%.
 - The simulator's `EditCall` refuses a stalled edit that changes no limit, so a repeated pause is tried less.
 - `record_check.py` missed two doctored overspends of 15% in a record that crossed midnight, and caught those of 50%.
 - `auction_resume_bids_old_price` once had 2 of 48,623 bids at a price that was cut 5 s before, on starved processors. A second run had none.

@@ -52,13 +52,12 @@ class FailedSeedsTest {
      * Expected to fail, as these faults are open. Any change to the messages may make a seed pass by chance, so only a
      * failure of another kind fails the test.
      */
-    @ParameterizedTest(name = "{0}: {1}")
-    @CsvSource({
-        "940170660168, under overload the ledger committed",
-        "186327310378804, under overload the ledger committed"
-    })
-    void failsOnlyAsIsKnown(long seed, String symptom) {
-        assertNoFailureBut(symptom, Simulation.run(Simulation.Plan.ANY, seed, _ -> {}));
+    @ParameterizedTest
+    @ValueSource(longs = {940170660168L, 186327310378804L})
+    void failsOnlyByCommitting70To89Percent(long seed) {
+        Simulation.Outcome outcome = Simulation.run(Simulation.Plan.ANY, seed, _ -> {});
+        assertThat(Optional.ofNullable(outcome.failure()).stream().map(Object::toString))
+                .allSatisfy(failure -> assertThat(failure).containsPattern("ledger committed ([78]\\d|90)%"));
     }
 
     @Test
@@ -71,11 +70,6 @@ class FailedSeedsTest {
     void restoresBesideAWrongClockRepeatNoBidId() {
         var plan = new Simulation.Plan(Scenario.RESTORES, List.of(), 0);
         assertThat(Simulation.run(plan, 544, _ -> {}).failure()).isNull();
-    }
-
-    private static void assertNoFailureBut(String symptom, Simulation.Outcome outcome) {
-        assertThat(Optional.ofNullable(outcome.failure()).stream())
-                .allMatch(failure -> failure.toString().contains(symptom));
     }
 
     /** Money that was reported late under a longer window was once held twice, and a dead lease waited for a later window. */

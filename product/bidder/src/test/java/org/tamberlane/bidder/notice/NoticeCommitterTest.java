@@ -357,9 +357,11 @@ class NoticeCommitterTest {
     private void tick(String broker, long stampMillis, long atNanos) {
         nowNanos = atNanos;
         committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);
-        // A second tick picks up the claims that the first had the other thread count.
-        CompletableFuture.runAsync(() -> {}, spool.counter()).join();
-        committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);
+        if (stampMillis != 0) {
+            // A second tick picks up the claims that the first had the other thread count.
+            CompletableFuture.runAsync(() -> {}, spool.counter()).join();
+            committer.tick(broker, stampMillis, LedgerTerms.UNKNOWN, nowNanos);
+        }
         committer.sendClaims(broker, stampMillis, nowNanos);
     }
 
