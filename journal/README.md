@@ -244,6 +244,8 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-78-money-waits-for-later-window](bug-78-money-waits-for-later-window.md) | A dead bidder's money waited for a window that was raised later |
 | [bug-79-slow-refusals](bug-79-slow-refusals.md) | Some edits without a majority took 10 s to be refused |
 | [bug-80-slow-ledger-refuses-edits](bug-80-slow-ledger-refuses-edits.md) | A slow but whole ledger refused edits as if it had no majority |
+| [bug-bids-crowd-out-spools](bug-bids-crowd-out-spools.md) | After an overload, bids came back before the spools had drained, and money stayed held |
+| [bug-flaky-spool-ruling](bug-flaky-spool-ruling.md) | A test expected a late win where the ledger had rightly kept the money |
 | [bug-81-starved-ledger-changes-leader](bug-81-starved-ledger-changes-leader.md) | A starved ledger kept changing its leader |
 | [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
 | [bug-83-young-fleet-misses-pages](bug-83-young-fleet-misses-pages.md) | A young fleet kept one bid ready |

@@ -33,6 +33,12 @@ final class BidThrottle {
     /** About 5% of requests, before any further wait. */
     private static final double MOST_LASTING = 3;
 
+    /** A fifth of requests. The share rises no further while the log is behind with the spool, whose wins hold money. */
+    private static final double LEAST_LASTING_BESIDE_SPOOL = 1.6;
+
+    /** Longer than a spool's receipts are apart. */
+    private static final long SPOOL_BEHIND_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
+
     /** While new wins are being refused. However slow the ledger, a few bids must go on, to show when it recovers. */
     private static final double MOST_LASTING_WHILE_REFUSING = 6;
 
@@ -67,6 +73,7 @@ final class BidThrottle {
     private long silenceEndedNanos;
     private long retriesUntilNanos;
     private long spooledRepeatsUntilNanos;
+    private long spoolBehindUntilNanos;
     private long refusingUntilNanos;
     private long stampMillis;
     private long heardNanos;
@@ -78,6 +85,7 @@ final class BidThrottle {
         silenceEndedNanos = nowNanos;
         retriesUntilNanos = nowNanos;
         spooledRepeatsUntilNanos = nowNanos;
+        spoolBehindUntilNanos = nowNanos;
         refusingUntilNanos = nowNanos;
         heardNanos = nowNanos - NoticeSender.STALL_NANOS;
         workingSinceNanos = heardNanos;
@@ -118,6 +126,9 @@ final class BidThrottle {
 
     /** Takes the receipts for pending wins. An exchange that retries leaves a copy of each win in many spools. */
     void forwarded(Receipts answer) {
+        if (answer.behind()) {
+            spoolBehindUntilNanos = lastNanos + SPOOL_BEHIND_NANOS;
+        }
         if (2 * answer.repeats() > answer.receipts().size()) {
             spooledRepeatsUntilNanos = lastNanos + RETRIES_NANOS;
         }
@@ -170,12 +181,14 @@ final class BidThrottle {
     }
 
     private double releasePerSecond(boolean anyPending) {
-        boolean idle = !behind && lastNanos - spooledRepeatsUntilNanos < 0;
+        boolean spoolIsBehind = anyPending && lastNanos - spoolBehindUntilNanos < 0;
         if (lasting > MOST_LASTING) {
+            boolean idle = !behind && !spoolIsBehind && lastNanos - spooledRepeatsUntilNanos < 0;
             return idle ? IDLE_RELEASE_PER_SECOND : CALM_RELEASE_PER_SECOND;
         }
-        return !idle && (behind || anyPending || waitSeconds >= UNQUEUED_SECONDS)
-                ? RELEASE_PER_SECOND
-                : CALM_RELEASE_PER_SECOND;
+        if (spoolIsBehind && lasting <= LEAST_LASTING_BESIDE_SPOOL) {
+            return 0;
+        }
+        return behind || anyPending || waitSeconds >= UNQUEUED_SECONDS ? RELEASE_PER_SECOND : CALM_RELEASE_PER_SECOND;
     }
 }
