@@ -171,6 +171,21 @@ class LargeBidsTest {
     }
 
     @Test
+    void savingsLeaveABidderAtWhichOnlyLargerImpressionsMiss() {
+        Line line = start(new Line("", 100, 5_000, 0));
+        BidderNode bidder = market.world.bidders().getFirst();
+        market.offer(line, bidder, 600);
+        market.run(30_000);
+        long leased = market.book(line).leasedNanoUsd();
+        for (int second = 0; second < 630; second += 30) {
+            market.offer(line, bidder, 10_000);
+            market.run(30_000);
+        }
+        assertThat(line.bids).isZero();
+        assertThat(leased - market.book(line).leasedNanoUsd()).isGreaterThan(25 * DOLLAR);
+    }
+
+    @Test
     void savingsStillPayForARushOfSmallerMultiples() {
         long spent = rushNanoUsd(saveUpAtABidder(600), 2);
         assertThat(spent).isLessThan((6 + 15) * DOLLAR);

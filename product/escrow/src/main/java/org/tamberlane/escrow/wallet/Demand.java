@@ -170,7 +170,7 @@ final class Demand {
      * They come first only once the budget itself runs short. Returns the savings.
      */
     private long setAside(long ordinaryNanoUsd) {
-        if (large.largestNanoUsd() == 0) {
+        if (!large.needsSavings()) {
             slice.giveBackSavings();
         } else if (slice.is(SCARCE)) {
             slice.releaseSavings();

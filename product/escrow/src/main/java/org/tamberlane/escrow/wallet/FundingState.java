@@ -4,7 +4,7 @@ package org.tamberlane.escrow.wallet;
 public enum FundingState {
     /** It has money for a bid. */
     FUNDED,
-    /** It has none, and wants to hear of the requests that it can't pay for. */
+    /** It has none, and wants to hear of the requests that it can't pay for, or has saved up for a large one. */
     COUNTING_MISSES,
     NONE
 }

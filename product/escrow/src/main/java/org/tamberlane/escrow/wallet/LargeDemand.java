@@ -106,6 +106,11 @@ final class LargeDemand {
         return get(LARGEST) > 0 && nowNanos - get(MISSED) >= RECOUNT_NANOS;
     }
 
+    /** Whether money that was saved here may still be needed. Misses of a larger price do not say so. */
+    boolean needsSavings() {
+        return get(KEPT) > 0 || (get(LARGEST) > 0 && nowNanos - get(COVERED) <= MEMORY_NANOS);
+    }
+
     long largestNanoUsd() {
         return get(LARGEST);
     }

@@ -35,7 +35,10 @@ final class Slice extends HeldAccount {
     /** Money apart from {@link #AVAILABLE}, which only a bid above the ordinary one may take. Changed atomically. */
     static final int SAVED = MISSES_COLLECTED + 1;
 
-    static final int SLICE_WIDTH = SAVED + 1;
+    /** What unsent bids have taken from {@link #SAVED}. Changed atomically. */
+    static final int DRAWN = SAVED + 1;
+
+    static final int SLICE_WIDTH = DRAWN + 1;
 
     /** More than any standing money, so that a broker which has not heard of the recall grants nothing either. */
     private static final long REFUSAL_NANO_USD = 1_000_000_000_000_000_000L;
@@ -46,11 +49,13 @@ final class Slice extends HeldAccount {
 
     static FundingState fundingState(long[] page, int start) {
         long available = (long) ATOMIC.getVolatile(page, start + AVAILABLE);
-        if (available >= page[start + BID]
-                || available + (long) ATOMIC.getVolatile(page, start + SAVED) > page[start + BID]) {
+        if (available >= page[start + BID]) {
             return FundingState.FUNDED;
         }
-        return page[start + MISSES_TO_COUNT] > page[start + MISSES] ? FundingState.COUNTING_MISSES : FundingState.NONE;
+        boolean hasSavings = available + (long) ATOMIC.getVolatile(page, start + SAVED) > page[start + BID];
+        return hasSavings || page[start + MISSES_TO_COUNT] > page[start + MISSES]
+                ? FundingState.COUNTING_MISSES
+                : FundingState.NONE;
     }
 
     /** Takes up to so much from a column that threads share, and returns how much that was. */

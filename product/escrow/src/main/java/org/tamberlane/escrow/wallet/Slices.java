@@ -6,6 +6,7 @@ import static org.tamberlane.escrow.lease.HeldAccount.KEY;
 import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
 import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
+import static org.tamberlane.escrow.wallet.Slice.DRAWN;
 import static org.tamberlane.escrow.wallet.Slice.LARGEST_MISS;
 import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
 import static org.tamberlane.escrow.wallet.Slice.LEAST_MISS;
@@ -77,12 +78,22 @@ final class Slices {
         long[] page = rows.page(row);
         int start = rows.start(row);
         page[start + DELAY_SECONDS] = ShowingDelay.blend((int) page[start + DELAY_SECONDS], delaySeconds);
+        var _ = takeDrawn(page, start, nanoUsd);
         var _ = (long) ATOMIC.getAndAdd(page, start + COMMITTED, nanoUsd);
         touch(row);
     }
 
     void cancel(int row, long nanoUsd) {
-        var _ = (long) ATOMIC.getAndAdd(rows.page(row), rows.start(row) + AVAILABLE, nanoUsd);
+        long[] page = rows.page(row);
+        int start = rows.start(row);
+        long drawn = takeDrawn(page, start, nanoUsd);
+        // The row may settle as soon as the last of its money is back.
+        if (drawn > 0) {
+            var _ = (long) ATOMIC.getAndAdd(page, start + SAVED, drawn);
+        }
+        if (drawn < nanoUsd) {
+            var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, nanoUsd - drawn);
+        }
         touch(row);
     }
 
@@ -113,8 +124,17 @@ final class Slices {
     private static void drawSavings(long[] page, int start, long nanoUsd) {
         long saved = (long) ATOMIC.getVolatile(page, start + SAVED);
         if (saved > 0 && saved + (long) ATOMIC.getVolatile(page, start + AVAILABLE) >= nanoUsd) {
-            var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, Slice.take(page, start + SAVED, nanoUsd));
+            long drawn = Slice.take(page, start + SAVED, nanoUsd);
+            if (drawn > 0) {
+                var _ = (long) ATOMIC.getAndAdd(page, start + DRAWN, drawn);
+                var _ = (long) ATOMIC.getAndAdd(page, start + AVAILABLE, drawn);
+            }
         }
+    }
+
+    /** How much of a bid that is now sent or given up came from the savings. */
+    private static long takeDrawn(long[] page, int start, long nanoUsd) {
+        return nanoUsd > page[start + BID] ? Slice.take(page, start + DRAWN, nanoUsd) : 0;
     }
 
     private void touch(int row) {
