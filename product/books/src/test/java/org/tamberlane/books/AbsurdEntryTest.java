@@ -141,6 +141,7 @@ class AbsurdEntryTest {
                 new Command.MarkScarce(0, 1, true),
                 new Command.SetStanding(0, 1, new Standing(12, 300, 40)),
                 new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5, 6)),
+                new Command.RestartPlan(0),
                 new Command.Recall(0, 1),
                 new Command.Keep(claims),
                 new Command.Edit("admin", List.of(new CampaignWrite(IN_TOKYO, -1))),

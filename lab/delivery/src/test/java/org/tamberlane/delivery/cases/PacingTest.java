@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
@@ -139,6 +140,62 @@ class PacingTest {
                     .singleElement()
                     .matches(percent -> percent >= 0.85 * reference);
         }
+    }
+
+    /** Before its first lost bids have lapsed, and after. */
+    @ParameterizedTest
+    @ValueSource(ints = {120, 700})
+    void aBurstOfLateWinsStopsNoCampaignForLong(int seconds) {
+        Figures figures = Case.LATE_BURSTS.run(new Case.Size(12, 20, seconds, 7));
+        for (String won : seconds > 600 ? List.of("2%", "10%", "50%") : List.of("10%", "50%")) {
+            double usualBids = named(figures, "bids, none, " + won).getFirst();
+            for (String held : List.of("half for 60 s", "all for 30 s", "all for 100 s", "a spool")) {
+                String kind = held + ", " + won;
+                assertThat(named(figures, "longest pause in seconds, " + kind))
+                        .as(kind)
+                        .singleElement()
+                        .matches(pause -> pause <= 45);
+                assertThat(named(figures, "bids, " + kind).getFirst()).as(kind).isGreaterThan(0.6 * usualBids);
+            }
+        }
+        assertThat(named(figures, "furthest ahead")).hasSize(15).allMatch(percent -> percent <= 1.5);
+    }
+
+    @Test
+    void noticesThatComeInBatchesStartNoRush() {
+        Figures figures = Case.BATCHES.run(new Case.Size(12, 20, 1_200, 7));
+        assertThat(named(figures, "furthest ahead")).hasSize(4).allMatch(percent -> percent <= 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"created", "resumed", "raised", "first bid"})
+    void aPlanThatBeganUnderClocksThatWereAheadGoesOnOnceTheyAreRight(String how) {
+        var market = new Market(12, SteadyCases.NOON, 7);
+        Line line = PlanCases.winner("", how.equals("raised") ? 80 : 100, 250, 0);
+        line.paused = how.equals("resumed");
+        Line twin = PlanCases.winner("", 100, 250, 0);
+        market.write(how.equals("created") ? List.of(twin) : List.of(line, twin));
+        market.run(5_000);
+        market.world.ledgers().forEach(ledger -> ledger.setWallError(3 * 3_600_000));
+        // A leap is believed after 30 s.
+        market.run(35_000);
+        line.winShare = 0.2;
+        twin.winShare = 0.2;
+        line.paused = false;
+        line.budgetNanoUsd = twin.budgetNanoUsd;
+        if (how.equals("first bid")) {
+            line.matchesPerSecond = 10;
+        } else {
+            market.write(List.of(line));
+        }
+        market.run(5_000);
+        market.world.ledgers().forEach(ledger -> ledger.setWallError(0));
+        line.matchesPerSecond = 100;
+        twin.matchesPerSecond = 100;
+        market.run(300_000);
+        // It may have taken its lead while the clocks were ahead.
+        assertThat(line.spendNanoUsd).isBetween(twin.spendNanoUsd * 85 / 100, twin.spendNanoUsd + Line.DOLLAR / 2);
+        assertThat(market.book(line).today().replannedMillis()).isLessThan(market.world.wallMillis());
     }
 
     @Test

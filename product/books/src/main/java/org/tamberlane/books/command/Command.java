@@ -65,6 +65,9 @@ public sealed interface Command {
     /** The pacer notes where a day's plan stands, for the next leader and for readers. */
     record MarkPlan(int campaign, int epochDay, PlanMark mark) implements Command {}
 
+    /** The pacer starts a plan again that began at a wall time which has not come, since the clocks were ahead. */
+    record RestartPlan(int campaign) implements Command {}
+
     /** The pacer calls back all of a generation's money that is not yet bid, as a cut does. */
     record Recall(int campaign, int generation) implements Command {}
 

@@ -40,7 +40,8 @@ public final class CommandCodec {
         MARK_PLAN,
         RECALL,
         COUNT_BIDS,
-        COPY_TURNS
+        COPY_TURNS,
+        RESTART_PLAN
     }
 
     private static final Type[] TYPES = Type.values();
@@ -129,6 +130,7 @@ public final class CommandCodec {
                         .number(plan.campaign())
                         .number(plan.epochDay())
                         .record(plan.mark(), PlanMark::write);
+            case Command.RestartPlan restart -> out.choice(Type.RESTART_PLAN).number(restart.campaign());
             case Command.Recall recall ->
                 out.choice(Type.RECALL).number(recall.campaign()).number(recall.generation());
             case Command.Switch flip -> {
@@ -181,6 +183,7 @@ public final class CommandCodec {
             case MARK_SCARCE -> new Command.MarkScarce(in.index(), in.index(), in.flag());
             case SET_STANDING -> new Command.SetStanding(in.index(), in.index(), Standing.read(in));
             case MARK_PLAN -> new Command.MarkPlan(in.index(), in.index(), in.record(PlanMark::read));
+            case RESTART_PLAN -> new Command.RestartPlan(in.index());
             case RECALL -> new Command.Recall(in.index(), in.index());
             case SWITCH ->
                 new Command.Switch(

@@ -10,7 +10,7 @@ import org.tamberlane.books.state.WinTimes;
  * What a campaign's latest wins say of its open bids. The day's totals take hours to show that its results have changed.
  * A long run of bids without a win means that all lose now, or that notices have become slow and all may have won.
  *
- * @param slowWins of this day and earlier ones
+ * @param slowWins of this day and earlier ones, but for bursts that are over
  * @param slowShare the share of its bids that should get a slow win
  * @param slowNanoUsd the open bids' money that should still get one
  * @param silentNanoUsd the open bids since its wins stopped, or zero if chance could explain them
@@ -27,10 +27,10 @@ public record AwaitedWins(long slowWins, double slowShare, double slowNanoUsd, l
         boolean hasHeard = times.heardMillis() != 0;
         // A replica that has just read a snapshot knows nothing of the day's wins.
         if (!hasHeard && silent > 0 && book.today().wins() <= slow.count()) {
-            return new AwaitedWins(slow.count(), 1, (double) awaitingNanoUsd, 0);
+            return new AwaitedWins(slow.habitualCount(), 1, (double) awaitingNanoUsd, 0);
         }
         double awaited = Math.min(slow.awaitedNanoUsd(book, timeline), (double) awaitingNanoUsd);
-        return new AwaitedWins(slow.count(), slow.share(timeline), awaited, hasHeard ? silent : 0);
+        return new AwaitedWins(slow.habitualCount(), slow.share(timeline), awaited, hasHeard ? silent : 0);
     }
 
     private static long silentNanoUsd(CampaignBook book, long nowMillis) {

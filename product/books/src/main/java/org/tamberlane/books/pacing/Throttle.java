@@ -73,7 +73,9 @@ final class Throttle {
         this.hours = hours;
         long now = Math.max(money.wallMillis(), money.openedMillis());
         PlanMark from = last != null ? last : markAtOpening(money, hours);
-        long firstBidMillis = from.firstBidMillis() == 0 && money.used() > 0 ? now : from.firstBidMillis();
+        // The clocks may have been ahead at the first bid.
+        long firstBidMillis =
+                from.firstBidMillis() == 0 && money.used() > 0 ? now : Math.min(now, from.firstBidMillis());
         WinRates rates = WinRates.of(money, from);
         long planned = Math.round(planned(from, money, rates) + drawnFromSavings(from, money, rates));
         double left = saved(from, money) + from.plannedAt(money.wallMillis()) - (double) planned;

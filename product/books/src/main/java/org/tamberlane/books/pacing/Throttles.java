@@ -63,7 +63,7 @@ final class Throttles {
         return latest == null || latest.version != book.terms().version();
     }
 
-    /** Hands over the marks and recalls that are due. */
+    /** Hands over the marks, restarts and recalls that are due. */
     void drainTo(List<Command> entry) {
         entry.addAll(commands);
         commands.clear();
@@ -74,6 +74,10 @@ final class Throttles {
             byCampaign.remove(book.number());
             return UNPACED;
         }
+        if (book.today().needsPlanRestart(timeline)) {
+            commands.add(new Command.RestartPlan(book.number()));
+        }
+        book.winTimes().judge(book, timeline);
         DayMoney money = DayMoney.of(book, timeline);
         Throttle.Limit limit = throttle(book, money, timeline, forGrant).limit(money, fleet.holders());
         // Until the fleet is counted, every page would look like a surplus.

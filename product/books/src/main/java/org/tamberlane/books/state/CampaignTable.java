@@ -267,6 +267,14 @@ final class CampaignTable {
         }
     }
 
+    void restartPlan(Command.RestartPlan restart) {
+        CampaignBook book = get(restart.campaign());
+        if (book != null && book.today().needsPlanRestart(timeline)) {
+            book.beforeChange();
+            book.today().replan(timeline.wallMillis());
+        }
+    }
+
     void recall(Command.Recall recall) {
         CampaignBook book = get(recall.campaign());
         if (book != null && book.listing.generation() == recall.generation()) {

@@ -8,6 +8,7 @@ import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -143,6 +144,12 @@ public final class Day {
     /** When the day began, or the campaign last opened or needed another plan, as every edit did before format 4. */
     public long replannedMillis() {
         return replannedMillis;
+    }
+
+    /** Whether its plan began under clocks that were ahead, and the shard's format lets it start again. */
+    public boolean needsPlanRestart(Timeline timeline) {
+        return replannedMillis > Math.max(startMillis, timeline.wallMillis())
+                && timeline.format() >= Format.DATE_RETURNS;
     }
 
     public long chargedWhenReplannedNanoUsd() {

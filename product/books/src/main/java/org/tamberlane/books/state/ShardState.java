@@ -162,6 +162,10 @@ public final class ShardState {
                 campaigns.markPlan(plan);
                 yield Result.DONE;
             }
+            case Command.RestartPlan restart -> {
+                campaigns.restartPlan(restart);
+                yield Result.DONE;
+            }
             case Command.Recall recall -> {
                 campaigns.recall(recall);
                 yield Result.DONE;

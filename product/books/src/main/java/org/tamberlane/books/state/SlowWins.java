@@ -6,7 +6,8 @@ import java.util.TreeMap;
 /**
  * How much of a campaign's bid money gets a slow win, whatever the delays are. A period is judged once it is older
  * than the latest delays. While the oldest bids go on winning those delays grow, so none is judged yet. The later
- * periods are expected to win the same share, or everything until one has been judged.
+ * periods are expected to win the same share, or everything until one has been judged. The periods of a {@link WinBurst}
+ * are judged as soon as it is over.
  *
  * <p>Like {@link WinTimes}, it only advises the pacer. Amounts are what the bids reserved, and times are ledger times.
  */
@@ -29,13 +30,19 @@ public final class SlowWins {
     /** The bids of one period that have had a slow win, or another notice. */
     private static final class Told {
         double wonNanoUsd;
+
+        /** The prompt wins among the others. */
+        double promptNanoUsd;
+
         double otherNanoUsd;
     }
 
     private final NavigableMap<Long, Told> toldByPeriod = new TreeMap<>();
     private final NoticeDelays delays = new NoticeDelays();
+    private final WinBurst burst = new WinBurst();
 
     private long count;
+    private long countInBursts;
     private long latestMillis;
     private double latestNanoUsd;
 
@@ -49,10 +56,12 @@ public final class SlowWins {
 
     // Fading sums of the judged periods.
     private double judgedWonNanoUsd;
+    private double judgedPromptNanoUsd;
     private double judgedNanoUsd;
 
     // Sums of the awaited ones.
     private double earlyWonNanoUsd;
+    private double earlyPromptNanoUsd;
     private double earlyOtherNanoUsd;
 
     /** Of this day and earlier ones. */
@@ -60,14 +69,14 @@ public final class SlowWins {
         return count;
     }
 
+    /** Without those of bursts that are over, which show no habit. */
+    public long habitualCount() {
+        return count - countInBursts;
+    }
+
     /** The share of its bid money that gets a slow win, or zero if those are rare or have stopped. */
     public double share(Timeline timeline) {
-        if (!isMeasuring(timeline)) {
-            return 0;
-        }
-        // Two more bids count as won, so a few lost ones prove little.
-        double doubt = 2 * latestNanoUsd + 1;
-        return Math.min(1, (judgedWonNanoUsd + doubt) / (Math.max(0, judgedNanoUsd) + doubt));
+        return isMeasuring(timeline) ? shareOfJudged(judgedWonNanoUsd) : 0;
     }
 
     /** The open bids' money that should still get a slow win. */
@@ -76,7 +85,11 @@ public final class SlowWins {
             return 0;
         }
         double open = openSince(book, firstAwaitedPeriod);
-        double expected = share(timeline) * (open + earlyWonNanoUsd + earlyOtherNanoUsd);
+        double bid = open + earlyWonNanoUsd + earlyOtherNanoUsd;
+        // Where notices have become prompt again, those wins are not still to come.
+        double expected = Math.min(
+                shareOfJudged(judgedWonNanoUsd) * bid,
+                shareOfJudged(judgedWonNanoUsd + judgedPromptNanoUsd) * bid - earlyPromptNanoUsd);
         return Math.max(0, Math.min(open, expected - earlyWonNanoUsd));
     }
 
@@ -94,6 +107,15 @@ public final class SlowWins {
         recentWins = (1 - 1 / WINS_REMEMBERED) * recentWins + 1;
         unexpectedWins *= 1 - 1 / WINS_REMEMBERED;
         winsSinceJudging++;
+    }
+
+    void notePromptWin(long stampMillis, long reservedNanoUsd, Timeline timeline) {
+        noteOther(stampMillis, reservedNanoUsd, false, timeline);
+        if (isMeasuring(timeline)) {
+            long period = Timeline.periodOf(stampMillis);
+            told(period, timeline).promptNanoUsd += (double) reservedNanoUsd;
+            earlyPromptNanoUsd += period >= firstAwaitedPeriod ? (double) reservedNanoUsd : 0;
+        }
     }
 
     /** Takes a final loss or a prompt win. Where notices are prompt, nothing is stored. */
@@ -115,6 +137,7 @@ public final class SlowWins {
         delays.note(
                 (double) (timeline.ledgerMillis() - stampMillis), (double) (timeline.ledgerMillis() - latestMillis));
         latestMillis = timeline.ledgerMillis();
+        burst.note(stampMillis, latestMillis);
         latestNanoUsd = (double) reservedNanoUsd;
         long period = Timeline.periodOf(stampMillis);
         told(period, timeline).wonNanoUsd += latestNanoUsd;
@@ -134,6 +157,12 @@ public final class SlowWins {
         }
         long ageMillis = Math.min(delays.settledMillis(), timeline.settings().winWindowMillis());
         long until = Timeline.periodOf(timeline.ledgerMillis() - ageMillis);
+        long burstWins = burst.takeIfOver(timeline.ledgerMillis());
+        if (burstWins > 0) {
+            countInBursts += burstWins;
+            unexpectedWins = 0;
+            until = Math.max(until, Timeline.periodOf(burst.newestStampMillis()) + 1);
+        }
         if (until <= firstAwaitedPeriod) {
             return false;
         }
@@ -142,14 +171,22 @@ public final class SlowWins {
                 Math.exp(-winsSinceJudging / WINS_REMEMBERED));
         long from = Math.clamp(oldestOpenPeriod(timeline), firstAwaitedPeriod, until);
         judgedWonNanoUsd *= left;
+        judgedPromptNanoUsd *= left;
         judgedNanoUsd = left * judgedNanoUsd + openSince(book, from) - openSince(book, until);
         for (Told told : toldByPeriod.subMap(from, until).values()) {
             judgedWonNanoUsd += told.wonNanoUsd;
+            judgedPromptNanoUsd += told.promptNanoUsd;
             judgedNanoUsd += told.wonNanoUsd + told.otherNanoUsd;
         }
         winsSinceJudging = 0;
         awaitFrom(until);
         return true;
+    }
+
+    private double shareOfJudged(double nanoUsd) {
+        // Two more bids count as won, so a few lost ones prove little.
+        double doubt = 2 * latestNanoUsd + 1;
+        return Math.min(1, (nanoUsd + doubt) / (Math.max(0, judgedNanoUsd) + doubt));
     }
 
     private boolean isMeasuring(Timeline timeline) {
@@ -161,6 +198,7 @@ public final class SlowWins {
     private void startAt(long period) {
         unexpectedWins = 0;
         judgedWonNanoUsd = 0;
+        judgedPromptNanoUsd = 0;
         judgedNanoUsd = 0;
         firstJudgedPeriod = period;
         awaitFrom(period);
@@ -169,9 +207,11 @@ public final class SlowWins {
     private void awaitFrom(long period) {
         firstAwaitedPeriod = period;
         earlyWonNanoUsd = 0;
+        earlyPromptNanoUsd = 0;
         earlyOtherNanoUsd = 0;
         for (Told told : toldByPeriod.tailMap(period).values()) {
             earlyWonNanoUsd += told.wonNanoUsd;
+            earlyPromptNanoUsd += told.promptNanoUsd;
             earlyOtherNanoUsd += told.otherNanoUsd;
         }
     }

@@ -16,6 +16,7 @@ public final class WinTimes {
     private long heardMillis;
     private double delayMillis;
     private long slowWinsHeard;
+    private boolean hasJudgedSinceWin;
 
     public SlowWins slow() {
         return slow;
@@ -31,14 +32,21 @@ public final class WinTimes {
         return delayMillis;
     }
 
+    /** Takes note of the time that has passed. That can't wait for a win, as a campaign that is held back gets none. */
+    public void judge(CampaignBook book, Timeline timeline) {
+        hasJudgedSinceWin |= slow.judge(book, timeline);
+    }
+
     /** Call it before the win resolves its bid. */
     void noteWin(CampaignBook book, long stampMillis, long reservedNanoUsd, Timeline timeline) {
         long now = timeline.ledgerMillis();
         long delay = Math.max(0, now - stampMillis);
-        boolean hasJudged = slow.judge(book, timeline);
+        judge(book, timeline);
+        boolean hasJudged = hasJudgedSinceWin;
+        hasJudgedSinceWin = false;
         slow.countWin();
         if (delay <= SLOW_MILLIS) {
-            slow.noteOther(stampMillis, reservedNanoUsd, false, timeline);
+            slow.notePromptWin(stampMillis, reservedNanoUsd, timeline);
             hear(delay, 1, now);
             return;
         }
