@@ -18,4 +18,9 @@ By the code it lasts until the real time reaches that of the edit, so 3 hours, o
 
 **Script.** `money_edit_in_leap_stops_plan.py`, about 2.5 minutes.
 
-**Fix.** None has been tried yet.
+**Fix.** When the pacer meets a plan that began later than the wall time, it logs `RestartPlan`, and the books start the plan again from now. `Calendar.goBack` would be the simpler place, but format 6's entries must replay as they did.
+The tester's guess about the first bid was right: a campaign that only began to bid during the leap counted every bid as won, and spent a quarter of what its twin did at 20% won. The next mark now moves that time back.
+
+**Test.** `PacingTest.aPlanThatBeganUnderClocksThatWereAheadGoesOnOnceTheyAreRight` failed first, in all four ways. Its first draft passed without the fix, since a leap is believed only after 30 s.
+
+**Cost.** One new command, at format 6. A shard at format 5 keeps the fault until its upgrade.

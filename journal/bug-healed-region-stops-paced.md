@@ -27,4 +27,30 @@ Only a new win runs `judge` (WinTimes.java:38), and with no bids none comes. So 
 
 **Script.** `money_healed_region_stops_paced.py [--late]`, about 6 minutes.
 
-**Fix.** None has been tried yet.
+## The fix
+
+The case `LATE_BURSTS` showed the same stop for a held exchange and for a dead bidder's spool, and also at 50% won. It had three more causes than the account names.
+
+- The pacer now judges periods as time passes, and not only at a win.
+- `WinBurst` sees six or more slow wins that come close together and then stop. Their periods have had their wins, so they are judged at once, up to the newest of them. Later periods still wait for the longest delay, so an exchange that always sends in batches starts no rush (`BATCHES`).
+- After a burst, the measured slow share was expected of bids that had already had prompt wins. The awaited money is now also bounded by the share of all wins, less those that have come.
+- In a campaign's first ten minutes, a burst of over a tenth of its wins ended the trust of `SlowNotices`. Wins of a burst that is over no longer count there.
+
+| Longest pause in the next 180 s; 10% won, 12 bidders, seed 7, a burst after 900 s | Before | After |
+|---|---|---|
+| Half of the wins held for 60 s | 177 s | 20 s |
+| All held for 30 s | 179 s | 17 s |
+| All held for 100 s | 179 s | 21 s |
+| A spool that is 100 s old | 177 s | 26 s |
+
+The script's longest gap is 7 s, and 8 s with `--late`, and it bids at its usual rate in every 10 s after the burst.
+
+**What we got wrong.** Judging by time alone, with no margin once the wins stop, left pauses of up to 85 s: one period is a poor sample, and the gap since an earlier stray hid that the wins had stopped.
+A straggler then cut a burst in two before it was seen to be over. Another started the measure again after it, as the burst's own wins still counted as unexpected.
+
+**What remains.** Until a burst is over it looks like a leap in slow wins, so a pause of some seconds stays. A campaign that has seen under about 90 wins starts the measure at fewer than six late ones, and may then pause for about as long as they took.
+With half of its wins held for 240 s, a campaign that wins a tenth really ran 3 to 4% ahead, and it pauses for minutes while it gives that back.
+
+**Tests.** `PacingTest.aBurstOfLateWinsStopsNoCampaignForLong` failed first. `noticesThatComeInBatchesStartNoRush` passed before too, and guards the other side.
+
+**Cost.** No format. Over seeds 7 to 9, `LEAPS`, `MOSTLY_LOST` and `SLOW_PRICES` run as far ahead as before. A ten-minute flight that wins a fifth, with a long tail of delays, runs up to 11% ahead where it ran 3%, and one that wins half and hears after three minutes delivers 70.6% where it delivered 72.5%.

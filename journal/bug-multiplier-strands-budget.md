@@ -72,3 +72,13 @@ Standing bids had also counted towards the price, so a rush left the savings jus
 **Cost.** A slice grows by 8 bytes. While it has savings it matches every request, though it may have no money for ordinary ones. In an election, ordinary bids can't draw on a kept price.
 
 **Still open.** A rush of smaller impressions that also count as several takes the savings, and `savingsStillPayForARushOfSmallerMultiples` is expected to fail. To keep those off, a slice would have to save for each size apart, or a paced campaign would bid on no smaller screen while it kept the price of a larger one.
+
+## Three faults of the savings
+
+A model found these by reading the change that keeps ordinary bids off the savings.
+
+- **A slice with only savings counted as funded**, so every ordinary request matched it in full, past `MissAllowance`. It now counts as one that counts misses. While a thread's allowance is used up, a large impression is therefore passed over too.
+- **An unsent or test bid returned savings to the ordinary money.** The row now notes what was drawn, and a cancel puts that much back.
+- **Savings stayed at a bidder while larger impressions missed there.** They go back ten minutes after the slice covered their price. They don't go as soon as a smaller bid has broken into them, since the broker takes a return of under half for ordinary money.
+
+**Tests.** `SavingsTest` and `LargeBidsTest.savingsLeaveABidderAtWhichOnlyLargerImpressionsMiss` failed first. **Cost.** Eight bytes for each slice.
