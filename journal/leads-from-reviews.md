@@ -5,8 +5,6 @@ Models found these by reading, or saw them once while they tested something else
 **Money and pacing**
 
 - A time-zone change that a backup lacks was made again after the restore. The campaign stayed on the earlier date and spent its budget, beside open bids that were charged to the next. Seen once, with no control.
-- A paced slice that has savings and no ordinary money counts as funded, so each ordinary request matches it in full and misses, past `MissAllowance`.
-- A test bid or an unsent answer for a large impression returns its savings to the ordinary money, for about 100 ms.
 - Money came back 43 to 49 s past its window while disks hung. The checker may have missed that outage.
 
 **The ledger**
