@@ -3,6 +3,7 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.tamberlane.books.Story.DOLLAR;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -51,6 +52,39 @@ class SlowShareTest {
 
         assertThat(story.book().winTimes().slow().share(story.books.state().timeline()))
                 .isCloseTo(1.0 / bidsPerWin, within(0.1));
+    }
+
+    @Test
+    void aBurstOfLateWinsIsJudgedWithoutAnotherWin() {
+        assertThat(shareAfterLateWins(10)).isLessThan(0.5);
+    }
+
+    @Test
+    void twoLateWinsAmongTheFirstStillMakeEveryBidCountAsWon() {
+        double share = shareAfterLateWins(2);
+        expectToFail(() -> assertThat(share).isLessThan(0.5));
+    }
+
+    /** Ten seconds after the only wins of 100 s of bids have come at once. They were of the first bids. */
+    private static double shareAfterLateWins(int wins) {
+        var story = new Story(10_000);
+        Story.Holder holder = story.holder().want(10_000);
+        Queue<Bid> late = new ArrayDeque<>();
+        for (int second = 0; second < 100; second++) {
+            for (int each = 0; each < 10; each++) {
+                Bid bid = holder.bid();
+                if (each == 0 && second < wins) {
+                    late.add(bid);
+                }
+            }
+            holder.renew();
+            story.pass(1_000, holder);
+        }
+        late.forEach(bid -> story.win(bid, 1));
+        story.pass(10_000, holder);
+        var timeline = story.books.state().timeline();
+        story.book().winTimes().judge(story.book(), timeline);
+        return story.book().winTimes().slow().share(timeline);
     }
 
     @Test
