@@ -22,9 +22,11 @@ import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
+import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
@@ -197,6 +199,23 @@ final class Story {
     Holder holder() {
         var answer = (Result.Answer) apply(new Command.OpenLease("broker", new Open(0, KEY, "broker", "east")));
         return new Holder(((Opened) answer.message()).lease(), book().listing());
+    }
+
+    /** The dollars that the pacer gives a new broker, which wants any amount and whose clock has this time. */
+    long grantAt(String time) {
+        var pacer = new DemandPacer();
+        long lease = holder().lease;
+        var want = new Report(0, book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            pass(100);
+            ShardState state = books.state();
+            pacer.review(state).forEach(this::apply);
+            Renewal renewal = new Renewal(
+                            0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of())
+                    .seenAt(Instant.parse(time).toEpochMilli());
+            apply(new Command.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
+        }
+        return books.state().lease(lease).heldNanoUsd().longValueExact() / DOLLAR;
     }
 
     static byte[] bytes(Snapshot snapshot) {

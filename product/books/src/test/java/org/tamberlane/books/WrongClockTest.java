@@ -13,14 +13,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.leader.SteadyClock;
-import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.books.report.Totals;
-import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.wire.Format;
 
 /** A majority of wrong clocks destroys nothing, and the date comes back with them. */
@@ -174,14 +169,14 @@ class WrongClockTest {
         story.pass(1_000, first);
         story.wall(falseTime);
         story.pass(6_000);
-        assertThat(grantAt(AGAIN)).isEqualTo(6);
+        assertThat(story.grantAt(AGAIN)).isEqualTo(6);
         story.restart();
         assertThat(story.books.reports().standing(Story.ID).orElseThrow())
                 .matches(standing -> standing.freeNanoUsd() == 0 && standing.limitedByOtherDates());
 
         story.wall(AGAIN);
         assertThat(story.spend().day()).isEqualTo("2027-01-04");
-        assertThat(grantAt(AGAIN)).isZero();
+        assertThat(story.grantAt(AGAIN)).isZero();
     }
 
     @Test
@@ -193,13 +188,13 @@ class WrongClockTest {
         story.pass(20_000);
         story.put(Story.campaign(20));
         assertThat(story.book().recentDays()).noneMatch(day -> day.date().getYear() == 2027);
-        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(19);
+        assertThat(story.grantAt("2027-01-04T14:00:00Z")).isEqualTo(19);
 
         story.wall("2027-01-04T14:00:00Z");
-        assertThat(grantAt("2027-01-04T14:00:00Z")).isZero();
+        assertThat(story.grantAt("2027-01-04T14:00:00Z")).isZero();
         story.pass(120_000);
         story.wall("2027-01-05T00:01:00Z");
-        assertThat(grantAt("2027-01-05T00:01:00Z")).isEqualTo(20);
+        assertThat(story.grantAt("2027-01-05T00:01:00Z")).isEqualTo(20);
     }
 
     @Test
@@ -211,7 +206,7 @@ class WrongClockTest {
         story.wall("2028-01-05T12:00:00Z");
         story.put(Story.campaign(5));
         story.restart();
-        assertThat(grantAt("2027-01-04T14:00:00Z")).isEqualTo(1);
+        assertThat(story.grantAt("2027-01-04T14:00:00Z")).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -219,13 +214,13 @@ class WrongClockTest {
     void aFalseDateLeavesTheNextRealDayItsBudgetAfterAnOutage(String brokersTime) {
         story.wall(NEXT_YEAR);
         story.pass(6_000);
-        assertThat(grantAt(brokersTime)).isEqualTo(10);
+        assertThat(story.grantAt(brokersTime)).isEqualTo(10);
         story.wall(AGAIN);
         story.pass(30_000);
         story.restart();
 
         story.wall("2027-01-05T09:00:00Z");
-        assertThat(grantAt("2027-01-05T09:00:00Z")).isEqualTo(10);
+        assertThat(story.grantAt("2027-01-05T09:00:00Z")).isEqualTo(10);
     }
 
     @ParameterizedTest
@@ -237,17 +232,17 @@ class WrongClockTest {
         IntStream.range(0, 4).forEach(_ -> story.win(first.bid(), 1));
         story.pass(1_000, first);
         story.put(Story.campaign(5));
-        assertThat(grantAt("2027-01-04T23:59:00Z")).isEqualTo(1);
+        assertThat(story.grantAt("2027-01-04T23:59:00Z")).isEqualTo(1);
         story.put(Story.campaign(10));
         story.pass(120_000);
         if (bidsAfterMidnight) {
-            assertThat(grantAt("2027-01-05T00:01:00Z")).isEqualTo(5);
+            assertThat(story.grantAt("2027-01-05T00:01:00Z")).isEqualTo(5);
         }
         story.restart();
 
         story.wall("2027-01-05T00:01:10Z");
         // The dollar that is still held may have been bid on either day.
-        assertThat(grantAt("2027-01-05T00:01:10Z")).isEqualTo(bidsAfterMidnight ? 4 : 10);
+        assertThat(story.grantAt("2027-01-05T00:01:10Z")).isEqualTo(bidsAfterMidnight ? 4 : 10);
     }
 
     @Test
@@ -257,9 +252,9 @@ class WrongClockTest {
         story.wall(NEXT_YEAR);
         story.pass(6_000);
 
-        assertThat(grantAt("2027-01-04T23:58:00Z")).isZero();
+        assertThat(story.grantAt("2027-01-04T23:58:00Z")).isZero();
         story.pass(120_000);
-        assertThat(grantAt("2027-01-05T00:00:01Z")).isEqualTo(10);
+        assertThat(story.grantAt("2027-01-05T00:00:01Z")).isEqualTo(10);
     }
 
     @Test
@@ -269,8 +264,8 @@ class WrongClockTest {
         story.wall(NEXT_YEAR);
         story.pass(6_000);
 
-        assertThat(grantAt(AGAIN)).isZero();
-        assertThat(grantAt(NEXT_YEAR)).isEqualTo(10);
+        assertThat(story.grantAt(AGAIN)).isZero();
+        assertThat(story.grantAt(NEXT_YEAR)).isEqualTo(10);
     }
 
     /** For nothing then tells a leap from an outage. */
@@ -280,25 +275,8 @@ class WrongClockTest {
         IntStream.range(0, 10).forEach(_ -> story.win(first.bid(), 1));
         story.wall(NEXT_YEAR);
         story.pass(6_000);
-        long granted = grantAt(NEXT_YEAR);
+        long granted = story.grantAt(NEXT_YEAR);
         expectToFail(() -> assertThat(granted).isZero());
-    }
-
-    /** The dollars that the pacer gives a new broker, which wants any amount and whose clock has this time. */
-    private long grantAt(String time) {
-        var pacer = new DemandPacer();
-        long lease = story.holder().lease;
-        var want = new Report(0, story.book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
-        for (int sequence = 1; sequence <= 20; sequence++) {
-            story.pass(100);
-            ShardState state = story.books.state();
-            pacer.review(state).forEach(story::apply);
-            Renewal renewal = new Renewal(
-                            0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of())
-                    .seenAt(Instant.parse(time).toEpochMilli());
-            story.apply(new Command.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
-        }
-        return story.books.state().lease(lease).heldNanoUsd().longValueExact() / DOLLAR;
     }
 
     @Test

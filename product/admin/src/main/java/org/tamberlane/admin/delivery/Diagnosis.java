@@ -115,7 +115,7 @@ final class Diagnosis {
                     standing.limitedByOtherDates()
                             ? new Obstacle(
                                     "wrong_date",
-                                    "The rest of its budget was bid under another date, since the ledger's clocks are or were ahead.")
+                                    "The rest of its budget was bid under another date, since the ledger's clocks are or were ahead, or a restore lost a change of its time zone.")
                             : new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
         }
     }
