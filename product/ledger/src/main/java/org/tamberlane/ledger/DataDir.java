@@ -31,19 +31,36 @@ public record DataDir(Path root) {
 
     /** Records what the folder's contents depend on, or checks that it has not changed. */
     public void claim(int shards) throws IOException {
-        Path file = Node.createDataDir(root).resolve("layout");
-        String layout = "format " + FORMAT + ", shards " + shards;
-        if (!Files.exists(file) || Files.size(file) == 0) {
-            Files.writeString(file, layout);
-            Durable.sync(file);
+        Node.createDataDir(root);
+        if (!hasLayout()) {
+            Files.writeString(layoutFile(), layout(shards));
+            Durable.sync(layoutFile());
         }
-        String found = Files.readString(file).strip();
+        requireLayout(shards);
+        Files.createDirectories(log());
+        Durable.sync(root);
+        Durable.sync(root.resolve(".."));
+    }
+
+    /** Passes a folder that is missing or unused, and changes nothing. */
+    void requireLayout(int shards) throws IOException {
+        String layout = layout(shards);
+        String found = hasLayout() ? Files.readString(layoutFile()).strip() : layout;
         if (!found.equals(layout)) {
             throw new UserError(
                     "shards: %s was written with %s, and this node would use %s".formatted(root, found, layout));
         }
-        Files.createDirectories(log());
-        Durable.sync(root);
-        Durable.sync(root.resolve(".."));
+    }
+
+    private boolean hasLayout() throws IOException {
+        return Files.exists(layoutFile()) && Files.size(layoutFile()) > 0;
+    }
+
+    private Path layoutFile() {
+        return root.resolve("layout");
+    }
+
+    private static String layout(int shards) {
+        return "format " + FORMAT + ", shards " + shards;
     }
 }

@@ -27,6 +27,8 @@ import org.tamberlane.node.config.SigningKey;
 public final class KeyRecord {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRecord.class);
 
+    private static final String FOLDER = "signing-keys-v1";
+
     /** Starts the name of a second file, which marks a value that not every broker has been asked about. */
     private static final String UNPROVEN = "unproven-";
 
@@ -36,12 +38,19 @@ public final class KeyRecord {
 
     /** @param writer runs one task at a time, in order */
     public KeyRecord(Path dataDir, Executor writer) {
-        this.folder = dataDir.resolve("signing-keys-v1");
+        this.folder = dataDir.resolve(FOLDER);
         this.writer = writer;
         try {
             recorded = namesOnDisk();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Throws what a bidder's start on this folder would, if it has a record. It writes nothing. */
+    static void requireUnchanged(Path dataDir, List<SigningKey> keys) {
+        if (Files.isDirectory(dataDir.resolve(FOLDER))) {
+            var _ = new KeyRecord(dataDir, _ -> {}).unrecorded(keys);
         }
     }
 

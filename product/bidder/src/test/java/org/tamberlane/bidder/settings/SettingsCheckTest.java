@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,13 +29,34 @@ class SettingsCheckTest {
         Path file = Files.writeString(dir.resolve("fleet.yaml"), example.replace("  - name: default\n", lines));
         Files.writeString(dir.resolve("bad"), "not base64 at all!");
         Credentials.createMissing(FleetConfig.read(file));
-        var text = new StringWriter();
 
+        assertThat(configCheck(file)).contains(verdict);
+    }
+
+    @Test
+    void configCheckRefusesAKeyThatHadAnotherValueWhenABidderRanHere(@TempDir Path dir) throws IOException {
+        String example = Files.readString(Path.of("../../deploy/fleet.example.yaml"));
+        Path file = Files.writeString(dir.resolve("fleet.yaml"), example.replace("/var/lib/tamberlane", "data"));
+        Credentials.createMissing(FleetConfig.read(file));
+        FleetConfig fleet = FleetConfig.read(file);
+        Path ofBroker = Files.createDirectories(dir.resolve("data/broker"));
+        Files.createFile(dir.resolve("data/notes.txt"));
+        new KeyRecord(dir.resolve("data/bidder"), Runnable::run)
+                .update(fleet.signing().keys(), _ -> false);
+        assertThat(configCheck(file)).contains("is valid");
+
+        Files.writeString(fleet.signing().keys().getFirst().secret().file(), "another value".repeat(3));
+
+        assertThat(configCheck(file)).contains("had another value", "data/bidder");
+        assertThat(ofBroker).isEmptyDirectory();
+    }
+
+    private static String configCheck(Path file) {
+        var text = new StringWriter();
         new CommandLine(new ConfigCommand())
                 .setOut(new PrintWriter(text))
                 .setErr(new PrintWriter(text))
                 .execute("check", file.toString());
-
-        assertThat(text.toString()).contains(verdict);
+        return text.toString();
     }
 }

@@ -17,7 +17,11 @@ abstract class FoundingCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
-        spec.commandLine().getOut().println(prepare(options));
+        String done;
+        try (var _ = new Handover(options.readConfig().ledger(options.name()).dataDir())) {
+            done = prepare(options);
+        }
+        spec.commandLine().getOut().println(done);
         return 0;
     }
 

@@ -3,6 +3,8 @@ package org.tamberlane.node.setup;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ final class FleetCheck {
         }
         for (StartCheck start : ServiceLoader.load(StartCheck.class)) {
             if (roles.contains(start.role())) {
-                attempt(() -> start.check(fleet));
+                attempt(() -> checkStart(start));
             }
         }
         weighLayout();
@@ -75,6 +77,14 @@ final class FleetCheck {
             check.run();
         } catch (UserError e) {
             errors.add(e.getMessage());
+        }
+    }
+
+    private void checkStart(StartCheck start) {
+        try {
+            start.check(fleet);
+        } catch (IOException | UncheckedIOException e) {
+            throw new UserError("data_dir: cannot read a " + start.role() + "'s folder: " + e, e);
         }
     }
 
