@@ -21,4 +21,8 @@ Either compare with `layout` and `signing-keys-v1` where they exist under `data_
 
 **Script.** `ops_check_passes_refused_file.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** `config check` compares the file with the data folders on its machine, by the code that a start uses: each ledger node's `layout`, and `signing-keys-v1` in each folder under `data_dir`. It writes nothing.
+
+**Tests.** `DataDirTest`, which failed first, and `SettingsCheckTest`. The script passes, and CI requires that.
+
+**Cost.** The folder of a retired bidder can fail the check, which names it. The check can't find a folder that `--data-dir` puts elsewhere.

@@ -22,4 +22,7 @@ The script uses `setpriv`, and systemd was not run. By its manual, `StateDirecto
 
 **Script.** `ops_restore_as_root.py` (needs root).
 
-**Fix.** None has been tried yet.
+**Fix.** `ledger restore` and `ledger init` give what root has added to the folder's owner, or to the owner of the nearest folder above if it was missing. They do so after a failure too, and follow no link.
+Refusing was rejected, since the node's user can't read root's backup either. If root owns the parent too, the units' `StateDirectory=` should hand the folder over, which was not run.
+
+**Test.** `DataDirTest`, which failed first and needs root. The script passes. **Cost.** None.

@@ -22,4 +22,7 @@ Plain `increase` is no cure, as a rebuilt replica counts up from zero. Subtracti
 
 **Script.** `ops_restore_hides_write_offs.py` (18 minutes).
 
-**Fix.** None has been tried yet.
+**Fix.** The rule also fires when the leader's count is $1 above the lowest that a leader had in the last 15 minutes. A leader has applied the whole log, so its count falls only by a restore.
+The minimum over all replicas would fire when a rebuilt one is the only one scraped. The old comparison stays, for what is written off while nothing is scraped.
+
+**Test.** The last case of `alerts-test.yaml`, which failed first. **Cost.** A subquery of 90 steps at each evaluation. What a restored ledger writes off before its first scrape is still missed.

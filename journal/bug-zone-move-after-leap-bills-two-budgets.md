@@ -20,4 +20,18 @@ West, the real day then starts after the false date's `lastRealMillis` and `last
 
 **Script.** `money_zone_move_after_leap_bills_two_budgets.py [--east]`, 1 to 2 minutes.
 
-**Fix.** None has been tried yet.
+**Fix.** `RealDay` goes by the days that the campaign has, and by a zone only where it has none. A day is due once those before it have reached their own ends. The real day keeps the start that it had.
+Only the leader's proposals read this, so no entry replays differently and nothing new is stored. Three more forms turned up while the tests were written:
+
+- `noteUse` forgets a false date's earlier charges at the present zone's midnight, which a move can put inside the real day. It is part of replay, so it stays, and its figure is not used where a move may have spoilt it.
+- Clocks that are put right after a move west can take a campaign back to a date before its real one, with a fresh budget. It now gets nothing until the new zone's midnight.
+- A leap to the very next date looked as if it had begun, by the new zone.
+
+**A wrong turn.** The second form was first told by ledger stamps. After an outage, those also stopped a campaign that had merely moved west in a day's last seconds. The real time of the clocks' return tells the two apart.
+
+**Test.** `MovedDayTest`, of whose 20 cases 13 failed first. The script passes in both forms.
+
+**Cost.** The wait of the second form, which is at most the distance of the move. If the clocks leap to one false date on two real days, the second day also counts what the first spent there.
+
+**Still open.** A campaign moves east, and a false date then ends on the same real day, over a horizon after the leap. The real day has gone to the history and the old zone is forgotten, so the next budget opens early.
+A fix must store that day's end, which needs a new field in the log for replay to hang on. `MovedDayTest` shows it.
