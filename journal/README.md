@@ -307,6 +307,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-replace-nobody](bug-replace-nobody.md) | `ledger replace` reported success for a member that never was |
 | [bug-restore-as-root](bug-restore-as-root.md) | A restore by the manual, run as root, leaves nodes that can't start |
 | [bug-restore-hides-write-offs](bug-restore-hides-write-offs.md) | After a restore, `MoneyWrittenOff` stays silent |
+| [bug-restore-loses-zone-move](bug-restore-loses-zone-move.md) | A restore that lost a move east billed two budgets in one real day |
 | [bug-restore-repeats-bid-ids](bug-restore-repeats-bid-ids.md) | Two bids had one id after three restores |
 | [bug-restore-reuses-versions](bug-restore-reuses-versions.md) | After a restore, an older export undid a cut |
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |

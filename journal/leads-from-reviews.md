@@ -4,7 +4,6 @@ Models found these by reading, or saw them once while they tested something else
 
 **Money and pacing**
 
-- A time-zone change that a backup lacks was made again after the restore. The campaign stayed on the earlier date and spent its budget, beside open bids that were charged to the next. Seen once, with no control.
 - Money came back 43 to 49 s past its window while disks hung. The checker may have missed that outage.
 
 **The ledger**
