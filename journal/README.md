@@ -244,8 +244,6 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-78-money-waits-for-later-window](bug-78-money-waits-for-later-window.md) | A dead bidder's money waited for a window that was raised later |
 | [bug-79-slow-refusals](bug-79-slow-refusals.md) | Some edits without a majority took 10 s to be refused |
 | [bug-80-slow-ledger-refuses-edits](bug-80-slow-ledger-refuses-edits.md) | A slow but whole ledger refused edits as if it had no majority |
-| [bug-bids-crowd-out-spools](bug-bids-crowd-out-spools.md) | After an overload, bids came back before the spools had drained, and money stayed held |
-| [bug-flaky-spool-ruling](bug-flaky-spool-ruling.md) | A test expected a late win where the ledger had rightly kept the money |
 | [bug-81-starved-ledger-changes-leader](bug-81-starved-ledger-changes-leader.md) | A starved ledger kept changing its leader |
 | [bug-82-new-day-waits](bug-82-new-day-waits.md) | A campaign that had spent its day waited 5 s for the next |
 | [bug-83-young-fleet-misses-pages](bug-83-young-fleet-misses-pages.md) | A young fleet kept one bid ready |
@@ -259,6 +257,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
 | [bug-balancer-fixes-side-effects](bug-balancer-fixes-side-effects.md) | Five bugs that the fixes of 28 and 42 caused |
 | [bug-balancer-reloads-and-stops](bug-balancer-reloads-and-stops.md) | Wins that the balancers lost in reloads, stops and a bidder's death |
+| [bug-bids-crowd-out-spools](bug-bids-crowd-out-spools.md) | After an overload, bids came back before the spools had drained |
 | [bug-blocked-app-gets-bids](bug-blocked-app-gets-bids.md) | A blocked app gets bids when it is named by its store page, or with Apple's `id` prefix |
 | [bug-check-passes-refused-file](bug-check-passes-refused-file.md) | `config check` calls a file valid that the node has refused and can't restart with |
 | [bug-claims-that-cannot-pay](bug-claims-that-cannot-pay.md) | A dead broker's money waited for claims that could not use it |
@@ -270,10 +269,12 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-drain-in-outage-strands-money](bug-drain-in-outage-strands-money.md) | A bidder that drained during an outage stranded its money |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
 | [bug-edit-in-leap-stops-plan](bug-edit-in-leap-stops-plan.md) | A plan that began while the ledger's clocks were ahead stands still after they are put right |
+| [bug-empty-key-drops-stop](bug-empty-key-drops-stop.md) | With an empty `Idempotency-Key`, a second stop or pause was not made |
 | [bug-failed-command-stops-fleet](bug-failed-command-stops-fleet.md) | A failed command stopped every shard |
 | [bug-failed-start-exits-zero](bug-failed-start-exits-zero.md) | A ledger node that could not listen on its Raft port exited 0 |
 | [bug-final-group-changes](bug-final-group-changes.md) | One wrong clock made a group's spend line final, and it then changed |
 | [bug-first-snapshot-race](bug-first-snapshot-race.md) | A look for snapshots failed beside the first one |
+| [bug-flaky-spool-ruling](bug-flaky-spool-ruling.md) | A test expected a late win where the ledger had rightly kept the money |
 | [bug-foreign-node-passes-edits](bug-foreign-node-passes-edits.md) | A node that outlived its ledger passed edits to the next one |
 | [bug-fresh-cursor-refused](bug-fresh-cursor-refused.md) | A filtered win-log cursor got 410 when it was ten minutes old |
 | [bug-funnel-after-restore](bug-funnel-after-restore.md) | After a restore, the funnel blamed pacing |
@@ -289,6 +290,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
 | [bug-input-that-reads-two-ways](bug-input-that-reads-two-ways.md) | A typed budget, a range of hours and a decomposed name were misread |
 | [bug-jdk-26-cuts-long-answers](bug-jdk-26-cuts-long-answers.md) | On JDK 26, a command's answer would end after 60 s |
+| [bug-json-pieces-block-nothing](bug-json-pieces-block-nothing.md) | A block that a CSV cell gave as JSON without brackets blocked nothing |
 | [bug-large-heads-close-each-other](bug-large-heads-close-each-other.md) | Valid edits with large cookies closed each other |
 | [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |
 | [bug-long-catch-up](bug-long-catch-up.md) | A replica that caught up slowly restarted its snapshot, and deposed its leader |

@@ -10,6 +10,15 @@ import org.junit.jupiter.api.Test;
 class KeyedRepeatsTest extends ApiTest {
     private static final String KEY = "Idempotency-Key";
 
+    @Test
+    void anEmptyKeyMakesNoPauseARepeat() {
+        api.put(campaign("b")).expect(201);
+        for (String status : new String[] {"paused", "active", "paused"}) {
+            var answer = api.patch("b", "{\"status\": \"" + status + "\"}", KEY, "");
+            assertThat(answer.expect(200).text("status")).isEqualTo(status);
+        }
+    }
+
     @BeforeEach
     void create() {
         api.put(campaign("a"), "If-None-Match", "*", KEY, "create").expect(201);

@@ -45,6 +45,15 @@ class StopSwitchTest extends ApiTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"", "\"\"", "''", "undefined", "None"})
+    void anEmptyKeyMakesNoStopARepeat(String empty) {
+        turn(false, KEY, empty).expect(200);
+        turn(true, KEY, empty).expect(200);
+        turn(false, KEY, empty).expect(200);
+        assertThat(stopped()).containsOnly(true);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aStopThatReachedOneShardReachesTheOtherByItself(int reached) {
         failIn(1 - reached, 0);

@@ -218,6 +218,22 @@ class CsvTest {
                 .withMessageContaining(" could ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"id\":\"7\"}", "{ 'id': 7 }", "{id: 7}", "8|[\"7\"]", "\u200b[\"7\"]", "8|[7]"})
+    void aPieceOfJsonIsNoEntry(String cell) {
+        for (String list : List.of("blocked_segments", "blocked_properties", "cities")) {
+            assertThatExceptionOfType(InvalidFieldException.class)
+                    .isThrownBy(() -> apply("id\t" + list + "\na\t" + cell))
+                    .withMessageContaining("square brackets");
+        }
+    }
+
+    @Test
+    void bracesOfTheUsersOwnStay() throws IOException {
+        assertThat(apply("id\tdeals\na\t{0A-1B}|[Q3] Cars").offer().targeting().deals())
+                .containsExactly("{0A-1B}", "[Q3] Cars");
+    }
+
     @Test
     void anApostropheOfTheUsersOwnStays() throws IOException {
         Targeting targeting = apply("id\tcities\tdeals\na\t's-Hertogenbosch|'Aiea\t[\"'007\",\"=\\\"8\\\"\"]")

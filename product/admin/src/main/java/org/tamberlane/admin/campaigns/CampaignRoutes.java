@@ -63,7 +63,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
             var plan = planner(call, mode, json);
             written = editor.write(
                     EditKeys.of(call, json, shards.of(call.id())),
-                    call.header(EditKeys.HEADER).isPresent(),
+                    EditKeys.given(call).isPresent(),
                     plan);
         }
         call.ticket().whileWaiting(() -> {});

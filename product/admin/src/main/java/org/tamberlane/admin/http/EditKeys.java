@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.wire.Format;
@@ -19,11 +21,19 @@ public final class EditKeys {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final ObjectWriter SORTED = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
 
+    /** What scripts send for a variable that is not set. As a key it would make a second stop a repeat of the first. */
+    private static final Pattern UNSET = Pattern.compile("(?i)[\\s\"']*+(?:null|nil|none|undefined)?[\\s\"']*+");
+
     private EditKeys() {}
+
+    /** The call's {@link #HEADER}, if that holds a key. */
+    public static Optional<String> given(Call call) {
+        return call.header(HEADER).filter(UNSET.asMatchPredicate().negate());
+    }
 
     /** The same at every node, if the same caller sends the same request under the same {@link #HEADER}. */
     public static long of(Call call, JsonNode body, Shard shard) throws JsonProcessingException {
-        String header = call.header(HEADER).orElse(null);
+        String header = given(call).orElse(null);
         if (header == null) {
             return fresh();
         }

@@ -62,7 +62,7 @@ public final class CampaignCells {
     }
 
     /**
-     * Values between bars, or JSON where bars are unsafe: a value is an object, holds a separator or seems to have a mark for text, a spreadsheet would take a lone value
+     * Values between bars, or JSON where bars are unsafe: a value is an object or would not be read back as it is, a spreadsheet would take a lone value
      * for a number or date, or it may cut the cell off, which only JSON shows.
      */
     private static String list(JsonNode values) {
@@ -78,10 +78,7 @@ public final class CampaignCells {
                 || (values.size() == 1
                         && (!Character.isLetter(joined.codePointAt(0))
                                 || DATE_OR_TRUTH.matcher(joined).matches()))
-                || values.valueStream()
-                        .anyMatch(
-                                value -> Lists.SEPARATOR.matcher(value.asText()).find()
-                                        || TextMarks.mayHaveMark(value.asText()));
+                || !values.valueStream().map(JsonNode::asText).allMatch(Lists::isPlain);
         return unsafe ? values.toString() : joined;
     }
 }

@@ -24,7 +24,18 @@ final class Lists {
     private static final Pattern FORMATTED = Pattern.compile(
             "[%1$s]*+(?:%2$s(?:[.,]0{1,2})?|\\d{1,18}\\.0{1,2})[%1$s]*+".formatted(PADDING, grouped("[.'’\\h]")));
 
+    /** The start of an object, or of a list of texts, numbers or objects. */
+    private static final Pattern JSON_PIECE = Pattern.compile(
+            "[%1$s]*+(?:\\{\\s*+(?:[\"'“]|\\w++\\s*+:)|\\[\\s*+(?:[\"'“{]|\\d++\\s*+]?$))".formatted(PADDING));
+
     private Lists() {}
+
+    /** Whether {@link #split} would give it back as one entry, unchanged. */
+    static boolean isPlain(String entry) {
+        return !SEPARATOR.matcher(entry).find()
+                && !TextMarks.mayHaveMark(entry)
+                && !JSON_PIECE.matcher(entry).lookingAt();
+    }
 
     static List<String> split(String cell, Column column) {
         // No hour has a thousands mark.
@@ -49,12 +60,22 @@ final class Lists {
                 .map(String::strip)
                 .filter(entry -> !entry.isEmpty())
                 .limit(MAX_ENTRIES + 1)
-                .map(entry -> TextMarks.remove(entry, column))
+                .map(entry -> refuseJson(TextMarks.remove(entry, column), column))
                 .toList();
         if (entries.size() > MAX_ENTRIES) {
             throw new InvalidFieldException(column.path(), "has more than " + MAX_ENTRIES + " entries");
         }
         return entries;
+    }
+
+    private static String refuseJson(String entry, Column column) {
+        if (JSON_PIECE.matcher(entry).lookingAt()) {
+            throw new InvalidFieldException(
+                    column.path(),
+                    "has the entry " + entry + ", which could be a piece of JSON; "
+                            + "write the whole cell as one JSON list, in square brackets");
+        }
+        return entry;
     }
 
     /** Digits in groups of three, or as in India: 1,23,456. */
