@@ -3,8 +3,12 @@ package org.tamberlane.ledger.link;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,31 +21,37 @@ import org.tamberlane.ledger.blocks.Segments;
 /** Both ends of fetching blocks of the win log or the history from another replica. Any replica of the same origin will do: all its blocks are committed. */
 public final class PeerCopies implements Copies {
     private static final Logger LOG = LoggerFactory.getLogger(PeerCopies.class);
-    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** It only matters for a peer whose disk hangs, as a link that dies fails its calls. */
-    private static final Duration MOST_PATIENCE = Duration.ofMinutes(10);
+    private static final Duration CALL_LIFETIME = Duration.ofMinutes(10);
 
     private final Supplier<List<String>> peers;
     private final Call call;
     private final PeerCall.Kind kind;
+    private final Duration patience;
 
-    /** An answer that comes too late is lost whole, so this follows the time that answers take to cross. */
-    private volatile Duration patience = LEAST_PATIENCE;
+    /** An answer may only be slow to cross, so a later fetch takes up the wait for it, and does not ask again. */
+    private final Map<Question, Asked> overdueByQuestion = new ConcurrentHashMap<>();
 
-    /** As {@link Peers#call}. */
+    private record Question(String peer, long offset) {}
+
+    private record Asked(CompletableFuture<byte[]> answer, long nanos) {}
+
+    /** As {@link Peers#ask}. */
     interface Call {
-        byte[] make(String peer, byte[] request, Duration timeout) throws IOException, InterruptedException;
+        CompletableFuture<byte[]> make(String peer, byte[] request);
     }
 
     public PeerCopies(Peers peers, int shard, PeerCall.Kind kind) {
-        this(peers::connected, (peer, request, timeout) -> peers.call(peer, kind, shard, request, timeout), kind);
+        this(peers::connected, (peer, request) -> peers.ask(peer, kind, shard, request), kind, PATIENCE);
     }
 
-    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind) {
+    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, Duration patience) {
         this.peers = peers;
         this.call = call;
         this.kind = kind;
+        this.patience = patience;
     }
 
     public static byte[] serve(Segments segments, byte[] request) throws IOException {
@@ -55,43 +65,51 @@ public final class PeerCopies implements Copies {
     @Override
     public Optional<List<Block>> fetch(long offset) throws InterruptedException {
         List<Block> earliest = List.of();
-        boolean timedOut = false;
+        giveUp((_, asked) -> System.nanoTime() - asked.nanos > CALL_LIFETIME.toNanos());
         for (String peer : peers.get()) {
             try {
-                List<Block> blocks = fetchFrom(peer, offset);
+                List<Block> blocks = fetchFrom(new Question(peer, offset));
                 if (!blocks.isEmpty()
                         && (earliest.isEmpty()
                                 || blocks.getFirst().offset()
                                         < earliest.getFirst().offset())) {
                     earliest = blocks;
                     if (earliest.getFirst().offset() == offset) {
+                        giveUp((question, _) -> question.offset == offset);
                         break;
                     }
                 }
             } catch (IOException e) {
                 LOG.warn("{} failed: {}", kind, e.getMessage());
-                timedOut |= e.getCause() instanceof TimeoutException;
             }
-        }
-        if (earliest.isEmpty() && timedOut) {
-            allowTwice(patience.toNanos());
         }
         return earliest.isEmpty() ? Optional.empty() : Optional.of(earliest);
     }
 
-    private List<Block> fetchFrom(String peer, long offset) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        var answer =
-                new WireReader(call.make(peer, new WireWriter().number(offset).toBytes(), patience));
-        long from = answer.amount();
-        List<Block> blocks = Block.parse(answer.bytes(), from);
-        if (!blocks.isEmpty()) {
-            allowTwice(System.nanoTime() - startNanos);
+    private List<Block> fetchFrom(Question question) throws IOException, InterruptedException {
+        Asked asked = overdueByQuestion.remove(question);
+        if (asked == null) {
+            byte[] request = new WireWriter().number(question.offset).toBytes();
+            asked = new Asked(call.make(question.peer, request), System.nanoTime());
         }
-        return blocks;
+        try {
+            var answer = new WireReader(Peers.await(question.peer, asked.answer, patience));
+            long from = answer.amount();
+            return Block.parse(answer.bytes(), from);
+        } catch (IOException e) {
+            boolean isOverdue = e.getCause() instanceof TimeoutException;
+            if (!isOverdue || overdueByQuestion.putIfAbsent(question, asked) != null) {
+                asked.answer.cancel(false);
+            }
+            throw e;
+        }
     }
 
-    private void allowTwice(long nanos) {
-        patience = Duration.ofNanos(Math.clamp(2 * nanos, LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos()));
+    private void giveUp(BiPredicate<Question, Asked> isNeedless) {
+        overdueByQuestion.forEach((question, asked) -> {
+            if (isNeedless.test(question, asked) && overdueByQuestion.remove(question, asked)) {
+                asked.answer.cancel(false);
+            }
+        });
     }
 }

@@ -74,6 +74,16 @@ public final class Peers {
             throws IOException, InterruptedException {
         CompletableFuture<byte[]> answer = ask(peer, kind, shard, body);
         try {
+            return await(peer, answer, timeout);
+        } finally {
+            answer.cancel(false);
+        }
+    }
+
+    /** If the time runs out, the exception's cause is a {@link TimeoutException}, and the answer may still come. */
+    static byte[] await(String peer, CompletableFuture<byte[]> answer, Duration timeout)
+            throws IOException, InterruptedException {
+        try {
             return answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             throw new IOException(
@@ -83,8 +93,6 @@ public final class Peers {
                     e);
         } catch (TimeoutException e) {
             throw new IOException(peer + " did not answer", e);
-        } finally {
-            answer.cancel(false);
         }
     }
 

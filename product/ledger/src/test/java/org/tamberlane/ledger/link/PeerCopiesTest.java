@@ -8,22 +8,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 
 class PeerCopiesTest {
-    private final List<Long> timeoutSeconds = new ArrayList<>();
+    private final List<String> connected = new ArrayList<>(List.of("slow"));
+    private final List<CompletableFuture<byte[]>> slowAnswers = new ArrayList<>();
+    private final PeerCopies copies =
+            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, Duration.ofMillis(10));
+    private byte[] block;
     private BlockLog source;
 
     @BeforeEach
     void writeABlock(@TempDir Path folder) throws IOException {
         source = new BlockLog(new Segments(folder, Segments.WINS), _ -> Optional.empty(), Throwable::printStackTrace);
         source.append(0, new byte[10]);
+        block = PeerCopies.serve(source.segments(), new WireWriter().number(0).toBytes());
     }
 
     @AfterEach
@@ -32,35 +39,58 @@ class PeerCopiesTest {
     }
 
     @Test
-    void blocksComeOverALinkThatTakesAMinuteForThem() throws InterruptedException {
-        PeerCopies copies = copiesFrom("slow");
-        for (int tries = 0; tries < 3; tries++) {
-            assertThat(copies.fetch(0)).isEmpty();
-        }
+    void blocksThatAreSlowToCrossAreAskedForOnceAndTakenWhenTheyCome() throws InterruptedException {
+        fetchInVain(3);
+
+        slowAnswers.getFirst().complete(block);
+
+        assertThat(copies.fetch(0)).isPresent();
+        assertThat(slowAnswers).hasSize(1);
+    }
+
+    /** A wait that doubled each time would by then be over ten minutes. */
+    @Test
+    @Timeout(30)
+    void aPeerThatHasHungForLongDelaysAnotherNoMoreThanAtFirst() throws InterruptedException {
+        fetchInVain(17);
+
+        connected.add("quick");
+
+        assertThat(copies.fetch(0)).isPresent();
+        assertThat(slowAnswers).allMatch(CompletableFuture::isCancelled);
+    }
+
+    @Test
+    void aCallThatFailsLateIsMadeAgain() throws InterruptedException {
+        fetchInVain(1);
+        slowAnswers.getFirst().completeExceptionally(new IOException("the link has closed"));
+        fetchInVain(2);
+
+        slowAnswers.getLast().complete(block);
 
         assertThat(copies.fetch(0)).isPresent();
     }
 
     @Test
-    void aPeerThatHangsIsGivenNoLongerWhileAnotherAnswers() throws InterruptedException {
-        PeerCopies copies = copiesFrom("slow", "quick");
-        for (int tries = 0; tries < 3; tries++) {
-            assertThat(copies.fetch(0)).isPresent();
-        }
+    void aLateAnswerIsNotTakenForAnotherOffset() throws InterruptedException {
+        fetchInVain(1);
 
-        assertThat(timeoutSeconds).containsOnly(10L);
+        slowAnswers.getFirst().complete(block);
+
+        assertThat(copies.fetch(1_000)).isEmpty();
     }
 
-    private PeerCopies copiesFrom(String... peers) {
-        return new PeerCopies(
-                () -> List.of(peers),
-                (peer, request, timeout) -> {
-                    timeoutSeconds.add(timeout.toSeconds());
-                    if (peer.equals("slow") && timeout.compareTo(Duration.ofMinutes(1)) < 0) {
-                        throw new IOException("no answer", new TimeoutException());
-                    }
-                    return PeerCopies.serve(source.segments(), request);
-                },
-                PeerCall.Kind.FETCH_WINS);
+    private void fetchInVain(int times) throws InterruptedException {
+        for (int tries = 0; tries < times; tries++) {
+            assertThat(copies.fetch(0)).isEmpty();
+        }
+    }
+
+    private CompletableFuture<byte[]> ask(String peer, byte[] request) {
+        if (peer.equals("quick")) {
+            return CompletableFuture.completedFuture(block);
+        }
+        slowAnswers.add(new CompletableFuture<>());
+        return slowAnswers.getLast();
     }
 }
