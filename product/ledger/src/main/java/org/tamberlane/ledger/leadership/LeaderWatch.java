@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.leadership;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -155,7 +156,7 @@ public final class LeaderWatch {
                 log.standInFor(leader);
                 return null;
             });
-        } catch (ExecutionException e) {
+        } catch (IOException e) {
             LOG.info("Not standing for shard {}: {}", shard, e.getMessage());
             return;
         }
@@ -165,14 +166,20 @@ public final class LeaderWatch {
         }
     }
 
-    /** Returns when the vote is saved. */
-    static void repeatWhileSaving(Runnable telling, Callable<?> saving)
-            throws ExecutionException, InterruptedException {
+    /** Returns when the vote is saved. Only a refusal to stand is an IOException: Ratis wraps the disk's. */
+    static void repeatWhileSaving(Runnable telling, Callable<?> saving) throws IOException, InterruptedException {
         var saved = new FutureTask<>(saving);
         Thread saver = Thread.startVirtualThread(saved);
         for (long left = SAVING.dividedBy(REPEAT); left > 0 && !saver.join(REPEAT); left--) {
             telling.run();
         }
-        saved.get();
+        try {
+            saved.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException refusal) {
+                throw refusal;
+            }
+            throw new IllegalStateException("This replica could not stand for election", e.getCause());
+        }
     }
 }
