@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -30,11 +31,15 @@ final class BulkCommit {
 
     private static final int IN_FLIGHT_COPIED_BYTES = 24 << 20;
 
+    /** So that the next batches are on their way while one is applied. */
+    private static final int BATCHES_IN_A_WINDOW = 4;
+
     private final Shards shards;
     private final Writer writer;
     private final IntConsumer onProgress;
     private final Tally tally = new Tally();
     private final CommitWindow window = new CommitWindow();
+    private final ByteWindow byteWindow = new ByteWindow();
     private volatile boolean isFirstRound = true;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
@@ -67,19 +72,23 @@ final class BulkCommit {
 
     private List<Row> commitInBatches(List<Planned> rows) {
         List<Row> overtaken = new ArrayList<>();
-        Queue<Batch> waiting = new ArrayDeque<>(batches(rows));
-        Queue<CompletableFuture<List<Row>>> inFlight = new ArrayDeque<>();
+        SequencedMap<Shard, Queue<Planned>> waiting = new LinkedHashMap<>();
+        rows.forEach(row -> waiting.computeIfAbsent(shards.of(row.after().id()), _ -> new ArrayDeque<>())
+                .add(row));
+        Queue<Sent> inFlight = new ArrayDeque<>();
         // Closing it waits for the batches in flight, so that after a failure the tally is final.
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            while (!waiting.isEmpty() || !inFlight.isEmpty()) {
-                while (!waiting.isEmpty()
-                        && inFlight.size()
-                                < Math.min(window.batches(), waiting.element().mostInFlight())) {
-                    Batch batch = waiting.remove();
-                    inFlight.add(CompletableFuture.supplyAsync(() -> commitBatch(batch), threads));
+            while (!waiting.isEmpty()) {
+                Batch batch = takeBatch(waiting);
+                while (!inFlight.isEmpty() && !hasRoomFor(batch, inFlight)) {
+                    overtaken.addAll(awaitFirst(inFlight));
                 }
-                overtaken.addAll(inFlight.remove().join());
-                onProgress.accept(tally.rows());
+                long flightBytes = bytesOf(inFlight) + batch.bytes;
+                inFlight.add(new Sent(
+                        batch.bytes, CompletableFuture.supplyAsync(() -> commitBatch(batch, flightBytes), threads)));
+            }
+            while (!inFlight.isEmpty()) {
+                overtaken.addAll(awaitFirst(inFlight));
             }
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -87,12 +96,29 @@ final class BulkCommit {
         return overtaken;
     }
 
-    private List<Row> commitBatch(Batch batch) {
+    private boolean hasRoomFor(Batch batch, Queue<Sent> inFlight) {
+        return inFlight.size() < Math.min(window.batches(), batch.mostInFlight())
+                && bytesOf(inFlight) + batch.bytes <= byteWindow.bytes();
+    }
+
+    private static long bytesOf(Queue<Sent> inFlight) {
+        return inFlight.stream().mapToLong(Sent::bytes).sum();
+    }
+
+    private List<Row> awaitFirst(Queue<Sent> inFlight) {
+        List<Row> overtaken = inFlight.remove().overtaken.join();
+        onProgress.accept(tally.rows());
+        return overtaken;
+    }
+
+    private List<Row> commitBatch(Batch batch, long flightBytes) {
         List<Change> changes = batch.rows.stream().map(Planned::takeChange).toList();
         long startNanos = System.nanoTime();
         List<WriteOutcome> outcomes =
                 writer.commit(batch.shard, batch.shard::submit, changes, EditKeys.fresh(), !isFirstRound);
-        window.committedIn(System.nanoTime() - startNanos);
+        long tookNanos = System.nanoTime() - startNanos;
+        window.committedIn(tookNanos);
+        byteWindow.committedIn(tookNanos, flightBytes);
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i).stored()) {
@@ -104,21 +130,22 @@ final class BulkCommit {
         return overtaken;
     }
 
-    private List<Batch> batches(List<Planned> rows) {
-        List<Batch> batches = new ArrayList<>();
-        Map<Shard, Batch> filling = new LinkedHashMap<>();
-        for (Planned row : rows) {
-            Shard shard = shards.of(row.after().id());
-            Batch batch = filling.get(shard);
-            if (batch == null || !batch.hasRoomFor(row)) {
-                batch = new Batch(shard);
-                filling.put(shard, batch);
-                batches.add(batch);
-            }
-            batch.add(row);
+    /** The shards take turns. */
+    private Batch takeBatch(SequencedMap<Shard, Queue<Planned>> waiting) {
+        Map.Entry<Shard, Queue<Planned>> next = waiting.pollFirstEntry();
+        Queue<Planned> rows = next.getValue();
+        long mostBytes = Math.min(BATCH_BYTES, byteWindow.bytes() / BATCHES_IN_A_WINDOW);
+        var batch = new Batch(next.getKey());
+        do {
+            batch.add(rows.remove());
+        } while (!rows.isEmpty() && batch.hasRoomFor(rows.element(), mostBytes));
+        if (!rows.isEmpty()) {
+            waiting.putLast(next.getKey(), rows);
         }
-        return batches;
+        return batch;
     }
+
+    private record Sent(int bytes, CompletableFuture<List<Row>> overtaken) {}
 
     private static final class Batch {
         private final Shard shard;
@@ -130,9 +157,9 @@ final class BulkCommit {
             this.shard = shard;
         }
 
-        boolean hasRoomFor(Planned row) {
+        boolean hasRoomFor(Planned row, long mostBytes) {
             return rows.size() < BATCH_ROWS
-                    && bytes + row.bytes() <= BATCH_BYTES
+                    && bytes + row.bytes() <= mostBytes
                     && copiedBytes + row.copiedBytes() <= BATCH_COPIED_BYTES;
         }
 
