@@ -1,6 +1,7 @@
 package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -153,6 +154,24 @@ class QuorumTest {
         carries = within("b", "c", "d", "e", BROKER);
         run(2_000);
         assertThat(permitMillis()).isGreaterThan(1_300);
+    }
+
+    @Test
+    void knownIssueABrokerThatLacksABulkEditLosesItsPermitInALongElection() {
+        PendingEdit edit = arrive(EditScope.BULK);
+        edit.propose(100, false, nowNanos);
+        edit.committed(new FeedPosition(9, 0));
+        edit.close(nowNanos);
+        run(1_000);
+        assertThat(permitMillis()).isPositive();
+
+        run(1_000);
+        long withoutEditMillis = permitMillis();
+        applied = new FeedPosition(9, 0);
+        run(500);
+
+        assertThat(permitMillis()).isPositive();
+        expectToFail(() -> assertThat(withoutEditMillis).isPositive());
     }
 
     @Test

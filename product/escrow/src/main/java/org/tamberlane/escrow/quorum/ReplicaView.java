@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a replica knows of its shard's Raft group.
  *
  * @param leader the replica itself if it leads, the leader if it hears that and can send to it, and otherwise null
- * @param gated it takes no entries: it has restarted, and its peers have yet to say how far their logs reach, or it has no
- *     leader and its calls reach too few to elect one
+ * @param gated it takes no entries: it has restarted, and its peers have yet to say how far their logs reach, or its disk
+ *     hangs, or it has no leader and its calls reach too few to elect one
  */
 public record ReplicaView(long term, @Nullable String leader, List<String> members, boolean gated) {}
