@@ -118,7 +118,7 @@ public final class Replica<R> implements Closeable {
                     machine::isWhole,
                     () -> isCutOffFrom(members),
                     transport.strain());
-            logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings));
+            logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings, probersByPeer));
             guards.add(guard);
         }
         replayToEpoch(shards.getFirst());

@@ -3,6 +3,7 @@ package org.tamberlane.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +28,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
+import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One shard's log, as one replica sees it. Safe for any thread. */
@@ -36,6 +38,9 @@ public final class ReplicatedLog<R> {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(1500);
 
+    /** Time for a new member that has only just been started. */
+    private static final Duration JOINING_TIMEOUT = Duration.ofSeconds(15);
+
     private record Members(RaftConfiguration configuration, List<String> names) {}
 
     private volatile @Nullable Members members;
@@ -44,6 +49,7 @@ public final class ReplicatedLog<R> {
     private final ShardGuard guard;
     private final Lineage lineage;
     private final ReplicaSettings settings;
+    private final Map<String, Prober> probersByPeer;
     private final ClientId clientId = ClientId.randomId();
 
     ReplicatedLog(
@@ -51,12 +57,14 @@ public final class ReplicatedLog<R> {
             ShardMachine<R> machine,
             ShardGuard guard,
             Lineage lineage,
-            ReplicaSettings settings) {
+            ReplicaSettings settings,
+            Map<String, Prober> probersByPeer) {
         this.division = division;
         this.machine = machine;
         this.guard = guard;
         this.lineage = lineage;
         this.settings = settings;
+        this.probersByPeer = probersByPeer;
     }
 
     /** The term in which this replica leads, once it has applied all that earlier leaders committed. */
@@ -127,10 +135,17 @@ public final class ReplicatedLog<R> {
     }
 
     /** On the leader, whose settings must name the same members. Returns when new ones have caught up and may vote. */
-    public void setMembers(Set<String> names) throws IOException {
+    public void setMembers(Set<String> names) throws IOException, InterruptedException {
         if (!names.equals(settings.members().keySet())) {
             throw new IOException("the leader, %s, was started with the members %s, not %s"
                     .formatted(settings.name(), new TreeSet<>(settings.members().keySet()), new TreeSet<>(names)));
+        }
+        // Ratis would wait five minutes for one that is down, and refuse hand-overs and other changes meanwhile.
+        for (var peer : probersByPeer.entrySet()) {
+            if (!members().contains(peer.getKey()) && !peer.getValue().answersWithin(JOINING_TIMEOUT)) {
+                throw new IOException("the leader, %s, can't reach %s. Start that node, and repeat this command"
+                        .formatted(settings.name(), peer.getKey()));
+            }
         }
         check(division.getRaftServer()
                 .setConfiguration(new SetConfigurationRequest(
@@ -184,6 +199,11 @@ public final class ReplicatedLog<R> {
     /** Whether the stage is the first. This never waits for the disk. */
     public boolean isPolling() {
         return guard.isPolling();
+    }
+
+    /** Whether entries or votes have long waited for the disk in vain. This never waits. */
+    public boolean diskHangs() {
+        return guard.diskHangs();
     }
 
     public boolean isReplaying() {

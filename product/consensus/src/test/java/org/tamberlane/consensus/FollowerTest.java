@@ -102,6 +102,18 @@ class FollowerTest {
     }
 
     @Test
+    void aDiskCountsAsHungOnlyWhileEntriesHaveLongWaitedForIt() throws Exception {
+        restartWithStalledDisk();
+        assertThat(cluster.log(SELF).diskHangs()).isFalse();
+
+        var answer = b.append(1, null, -1, 10);
+        await().atMost(PATIENCE).until(cluster.log(SELF)::diskHangs);
+
+        assertWaitsForDisk(answer);
+        assertThat(cluster.log(SELF).diskHangs()).isFalse();
+    }
+
+    @Test
     void entriesNeedASyncOfTheLogsFolderAndHeartbeatsDoNot() throws Exception {
         assertSucceeds(b.append(1, null, -1, 10));
         Path log = new ShardFolder(cluster.disk(SELF), 0).snapshots().resolveSibling("current");

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
@@ -116,6 +118,27 @@ class ReplicaTest {
 
         cluster.start("c");
         await().atMost(PATIENCE).until(() -> !cluster.isCutOff("a") && !cluster.isCutOff("b"));
+    }
+
+    @Test
+    void aNewMemberThatIsDownIsRefusedAndKeepsNoLeaderFromHandingOver() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        cluster.addMember("f");
+        cluster.stop("a");
+        cluster.start("a");
+        handOverTo("a");
+
+        var change = new FutureTask<>(() -> {
+            cluster.log("a").setMembers(cluster.members.keySet());
+            return null;
+        });
+        Thread.startVirtualThread(change);
+
+        assertThatThrownBy(() -> change.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .hasMessageContaining("can't reach f");
+        handOverTo("b");
     }
 
     @Test
@@ -412,10 +435,7 @@ class ReplicaTest {
 
         setMembersAtWhoeverLeads();
         cluster.assertNothingLost();
-        await().atMost(PATIENCE).ignoreExceptions().until(() -> {
-            cluster.log(cluster.leader()).handOver("f");
-            return cluster.leader().equals("f");
-        });
+        handOverTo("f");
 
         cluster.commit(10, 4);
         cluster.assertNothingLost();
@@ -580,6 +600,13 @@ class ReplicaTest {
                 .ignoreExceptionsMatching(failure -> failure.getCause() instanceof NotLeaderException
                         || failure.getCause() instanceof ReconfigurationInProgressException)
                 .untilAsserted(() -> cluster.log(cluster.leader()).setMembers(cluster.members.keySet()));
+    }
+
+    private void handOverTo(String successor) {
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> {
+            cluster.log(cluster.leader()).handOver(successor);
+            return cluster.leader().equals(successor);
+        });
     }
 
     private void assertNoLeaderForAWhile() {

@@ -79,6 +79,16 @@ public final class Prober implements AutoCloseable {
         doubts.release();
     }
 
+    /** Asks at once, and says whether the peer answers within this time. */
+    public boolean answersWithin(Duration limit) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        doubt();
+        while (!reachable && System.nanoTime() - startNanos < limit.toNanos()) {
+            Thread.sleep(WHILE_POLLING);
+        }
+        return reachable;
+    }
+
     @Override
     public void close() {
         closed = true;

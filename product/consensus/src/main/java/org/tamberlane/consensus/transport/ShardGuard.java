@@ -46,6 +46,7 @@ public final class ShardGuard {
     private final Strain strain;
     private final Gate gate;
     private final Candidacy candidacy = new Candidacy();
+    private final DiskWaits disk = new DiskWaits();
     private final Poll poll;
     private final LogWrites writes;
     private final SnapshotIntake snapshots;
@@ -125,6 +126,11 @@ public final class ShardGuard {
         return writes.last();
     }
 
+    /** Whether entries or votes have long waited for the disk in vain. This never waits. */
+    public boolean diskHangs() {
+        return disk.hangs(System.nanoTime());
+    }
+
     /** How long ago a leader last sent anything. */
     public Duration leaderSilence() {
         return Duration.ofNanos(System.nanoTime() - appendedNanos);
@@ -201,9 +207,14 @@ public final class ShardGuard {
         if (request.getPreVote() && canvass.isOursToAnswer(request)) {
             return canvass.answerPreVote(request, lastPosition(), overdueSilence());
         }
-        RequestVoteReplyProto reply = server.requestVote(request);
-        folder.syncLogNames();
-        return reply;
+        disk.begin(System.nanoTime());
+        try {
+            RequestVoteReplyProto reply = server.requestVote(request);
+            folder.syncLogNames();
+            return reply;
+        } finally {
+            disk.end(System.nanoTime());
+        }
     }
 
     /**
@@ -258,9 +269,13 @@ public final class ShardGuard {
             appendedNanos = System.nanoTime();
             heardLeader = true;
             var answer = server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request));
-            boolean isHeartbeat = request.getEntriesCount() == 0;
-            return (isHeartbeat ? answer : writes.onceSynced(request.getLeaderTerm(), answer))
-                    .thenApply(reply -> durably(reply, isHeartbeat));
+            if (request.getEntriesCount() == 0) {
+                return answer.thenApply(reply -> durably(reply, true));
+            }
+            disk.begin(System.nanoTime());
+            return writes.onceSynced(request.getLeaderTerm(), answer)
+                    .thenApply(reply -> durably(reply, false))
+                    .whenComplete((_, _) -> disk.end(System.nanoTime()));
         } finally {
             appending.readLock().unlock();
         }

@@ -161,7 +161,7 @@ public final class ShardEndpoint {
         boolean reached = leader != null
                 && peers.isConnected(leader)
                 && log.leaderSilence().compareTo(LEADER_SILENCE) < 0;
-        boolean gated = log.isPolling() || (!reached && replica.isCutOffFrom(members));
+        boolean gated = log.isPolling() || log.diskHangs() || (!reached && replica.isCutOffFrom(members));
         return new ReplicaView(term, reached ? leader : null, members, gated);
     }
 }
