@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,17 +23,20 @@ import org.tamberlane.ledger.blocks.Segments;
 public final class PeerCopies implements Copies {
     private static final Logger LOG = LoggerFactory.getLogger(PeerCopies.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
-
-    /** It only matters for a peer whose disk hangs, as a link that dies fails its calls. */
-    private static final Duration CALL_LIFETIME = Duration.ofMinutes(10);
+    private static final long LEAST_CALL_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final long MOST_CALL_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final Supplier<List<String>> peers;
     private final Call call;
     private final PeerCall.Kind kind;
     private final Duration patience;
+    private final LongSupplier clock;
 
     /** An answer may only be slow to cross, so a later fetch takes up the wait for it, and does not ask again. */
     private final Map<Question, Asked> overdueByQuestion = new ConcurrentHashMap<>();
+
+    /** A full link drops answers, so a call is made anew after this time, which follows what the peer's answers take. */
+    private final Map<String, Long> callNanosByPeer = new ConcurrentHashMap<>();
 
     private record Question(String peer, long offset) {}
 
@@ -44,14 +48,20 @@ public final class PeerCopies implements Copies {
     }
 
     public PeerCopies(Peers peers, int shard, PeerCall.Kind kind) {
-        this(peers::connected, (peer, request) -> peers.ask(peer, kind, shard, request), kind, PATIENCE);
+        this(
+                peers::connected,
+                (peer, request) -> peers.ask(peer, kind, shard, request),
+                kind,
+                PATIENCE,
+                System::nanoTime);
     }
 
-    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, Duration patience) {
+    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, Duration patience, LongSupplier clock) {
         this.peers = peers;
         this.call = call;
         this.kind = kind;
         this.patience = patience;
+        this.clock = clock;
     }
 
     public static byte[] serve(Segments segments, byte[] request) throws IOException {
@@ -65,7 +75,7 @@ public final class PeerCopies implements Copies {
     @Override
     public Optional<List<Block>> fetch(long offset) throws InterruptedException {
         List<Block> earliest = List.of();
-        giveUp((_, asked) -> System.nanoTime() - asked.nanos > CALL_LIFETIME.toNanos());
+        giveUp((_, asked) -> ageNanos(asked) > 2 * MOST_CALL_NANOS);
         for (String peer : peers.get()) {
             try {
                 List<Block> blocks = fetchFrom(new Question(peer, offset));
@@ -87,15 +97,15 @@ public final class PeerCopies implements Copies {
     }
 
     private List<Block> fetchFrom(Question question) throws IOException, InterruptedException {
-        Asked asked = overdueByQuestion.remove(question);
-        if (asked == null) {
-            byte[] request = new WireWriter().number(question.offset).toBytes();
-            asked = new Asked(call.make(question.peer, request), System.nanoTime());
-        }
+        Asked asked = ask(question);
         try {
             var answer = new WireReader(Peers.await(question.peer, asked.answer, patience));
             long from = answer.amount();
-            return Block.parse(answer.bytes(), from);
+            List<Block> blocks = Block.parse(answer.bytes(), from);
+            if (!blocks.isEmpty()) {
+                allowTwice(question.peer, ageNanos(asked));
+            }
+            return blocks;
         } catch (IOException e) {
             boolean isOverdue = e.getCause() instanceof TimeoutException;
             if (!isOverdue || overdueByQuestion.putIfAbsent(question, asked) != null) {
@@ -103,6 +113,27 @@ public final class PeerCopies implements Copies {
             }
             throw e;
         }
+    }
+
+    private Asked ask(Question question) {
+        Asked overdue = overdueByQuestion.remove(question);
+        if (overdue != null) {
+            long allowedNanos = callNanosByPeer.getOrDefault(question.peer, LEAST_CALL_NANOS);
+            if (ageNanos(overdue) < allowedNanos || !overdue.answer.cancel(false)) {
+                return overdue;
+            }
+            allowTwice(question.peer, allowedNanos);
+        }
+        byte[] request = new WireWriter().number(question.offset).toBytes();
+        return new Asked(call.make(question.peer, request), clock.getAsLong());
+    }
+
+    private void allowTwice(String peer, long nanos) {
+        callNanosByPeer.put(peer, Math.clamp(2 * nanos, LEAST_CALL_NANOS, MOST_CALL_NANOS));
+    }
+
+    private long ageNanos(Asked asked) {
+        return clock.getAsLong() - asked.nanos;
     }
 
     private void giveUp(BiPredicate<Question, Asked> isNeedless) {

@@ -21,8 +21,9 @@ import org.tamberlane.ledger.blocks.Segments;
 class PeerCopiesTest {
     private final List<String> connected = new ArrayList<>(List.of("slow"));
     private final List<CompletableFuture<byte[]>> slowAnswers = new ArrayList<>();
+    private long nowNanos;
     private final PeerCopies copies =
-            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, Duration.ofMillis(10));
+            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, Duration.ofMillis(10), () -> nowNanos);
     private byte[] block;
     private BlockLog source;
 
@@ -39,13 +40,24 @@ class PeerCopiesTest {
     }
 
     @Test
-    void blocksThatAreSlowToCrossAreAskedForOnceAndTakenWhenTheyCome() throws InterruptedException {
-        fetchInVain(3);
+    void blocksComeOverALinkThatTakesAMinuteForThemAndTheNextAreAskedForOnce() throws InterruptedException {
+        fetchInVain(2 + 4 + 6);
+        assertThat(slowAnswers).hasSize(3);
+        slowAnswers.getLast().complete(block);
+        assertThat(copies.fetch(0)).isPresent();
 
-        slowAnswers.getFirst().complete(block);
+        fetchInVain(6);
+        slowAnswers.getLast().complete(block);
 
         assertThat(copies.fetch(0)).isPresent();
-        assertThat(slowAnswers).hasSize(1);
+        assertThat(slowAnswers).hasSize(4);
+    }
+
+    @Test
+    void anAnswerThatWasDroppedIsSoonAskedForAgain() throws InterruptedException {
+        fetchInVain(3);
+
+        assertThat(slowAnswers).hasSize(2);
     }
 
     /** A wait that doubled each time would by then be over ten minutes. */
@@ -83,6 +95,7 @@ class PeerCopiesTest {
     private void fetchInVain(int times) throws InterruptedException {
         for (int tries = 0; tries < times; tries++) {
             assertThat(copies.fetch(0)).isEmpty();
+            nowNanos += Duration.ofSeconds(10).toNanos();
         }
     }
 
