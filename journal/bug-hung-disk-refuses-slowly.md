@@ -16,4 +16,11 @@
 
 **Script.** `edits_hung_disks_refuse_slowly.py`, about a minute.
 
-**Fix.** None has been tried yet.
+**Fix.** A replica whose entries or votes have waited 5 s for its disk, with none of them done, marks its notes of holds as a gated one does (`DiskWaits`). The node that has the edit then counts it as down, so no message changed.
+A shorter limit was rejected: a disk that takes 3 s for each write still commits an edit in its 10 s, and would be refused though there is a majority. A backlog that moves does not count either.
+
+**Tests.** `DiskWaitsTest` has the rule, and `FollowerTest` the signal on a replica whose log writer is stalled. Only the script covers the way from there to the 503, which now comes in 0.38 to 0.43 s.
+
+**Cost.** If the majority needs a disk that stalls for over 5 s and then recovers, edits in between are refused, and no longer made late.
+
+**Left.** The first 5 s of a hang. A leader's own writes and a candidate's own vote are not watched, so such a node counts until it is sent an entry or asked for a vote.

@@ -17,4 +17,11 @@ At 0.5 MB a second the longest gap was 0.7 s. The processors were busy, so the t
 
 **Script.** `ledger_import_on_slow_links_stops_bids.py`, about 80 s. `RATE` sets the bytes a second.
 
-**Fix.** None has been tried yet.
+**Fix.** Fewer batches would not do, as one takes 2.6 s on those links. `ByteWindow` limits the bytes in flight, and a batch is cut to a quarter of that. It starts at 128 KB, at most doubles in a round trip, and shrinks when a commit takes 0.5 s longer than the quickest.
+If even 128 KB is that late, the delay is taken as the ledger's own. Otherwise an import into a ledger that has slowed for another reason would crawl.
+
+**Tests.** `ByteWindowTest` runs the window against a modelled link. In the script the longest gap is now 0.1 s, and the pause gets 200 in 0.7 s. With the import sent to a follower they were 0.1 s and 0.9 s.
+
+**Cost.** A large import takes four more round trips to reach its former window. We did not measure its speed.
+
+**Left.** A campaign is never split, and the window tries twice its least size. At 0.1 MB a second the model's queue reaches 2.5 s.

@@ -34,3 +34,14 @@ The win log and the history had the same fault: 4 MB had to cross in 10 s. A fet
 **Tests.** In `SlowLinkTest`, 240 KB at 16 KB a second was sent twice before the fix. `PeerCopiesTest` has the fetch, with a pretended link. Neither case was run on separate processes.
 
 **Cost.** One small frame a second on each busy connection. A follower of an earlier release sends no receipts, and keeps the old limit. If the only peer with a block has a hung disk, a fetch waits up to ten minutes before it asks again.
+
+## The longer wait held up repairs
+
+A reviewer, also a model, read that the doubled time applied to every peer. After a spell in which only a hung peer was connected, a fetch waited 600 s for it before it asked one that had come back.
+
+**Fix.** A fetch waits 10 s for each peer again. A call that outlasts that is kept, and the next fetch of that offset takes up its answer. A time for each peer alone would not do, as peers are asked in turn.
+Our first version kept every call for ten minutes, but a full link drops answers. So a call is made anew after 20 s, or twice what that peer's last one took.
+
+**Tests.** `PeerCopiesTest`. A test of the old code showed the 600 s.
+
+**Cost.** A late answer that nobody comes back for, of up to 4 MB, stays in memory until a fetch at least 20 minutes later.

@@ -37,3 +37,13 @@ Our first guess for the deposed winner was that answers to heartbeats waited for
 **Tests.** `StretchedTimeoutsTest`, `LeaderWatchTest` and `FollowerTest`. Only `ledger_slow_syncs_elect_nobody` shows the overlap of the syncs. It took 6.5 and 7.7 s before, and about twenty-five such elections took 1.3 to 2.8 s afterwards. Syncs over 0.4 s were not tried.
 
 **Cost.** After one slow sync, a shard without a leader has rounds up to 1 s longer. If the chosen follower's disk hangs, the next in line stands 0.5 s later.
+
+## A vote that could not be saved passed for a refusal
+
+A reviewer, also a model, read that since the vote is saved on another thread, every failure to stand was logged as INFO. Now only a refusal is, and anything else is an error with its cause, as before.
+`LeaderWatchTest` has it. Its other test, of the repeated suspicion, fails once the repeats are taken out.
+
+## Slower disks
+
+We had read that from about 0.6 s a sync two nodes stand, and the winner may not last. `ledger_slower_syncs_keep_no_leader` counts the winners for 20 s. Five runs at 0.5 to 0.7 s each had just one, after up to three terms, so that is neither shown nor ruled out.
+It does show the lapsing votes: at 1 s nobody wins, and it is expected to fail. With regions apart, one run at 0.7 s had no leader in 30 s, and two at 0.6 s had one in under 4 s. We tried no fix, as the gate relies on a vote's lifetime.

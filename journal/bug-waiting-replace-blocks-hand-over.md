@@ -27,4 +27,10 @@ Refusing at once, by name, a NEW that is not in `reachablePeers()` would end the
 
 **Script.** `ops_waiting_replace_blocks_hand_over.py`.
 
-**Fix.** None has been tried yet.
+**Fix.** Before it stages a change, the leader probes each new member afresh, and refuses by name one that does not answer in 15 s. Refusing at once would fail the manual's steps, which start the node just before.
+
+**Tests.** `ReplicaTest.aNewMemberThatIsDownIsRefusedAndKeepsNoLeaderFromHandingOver`, and the script, which CI does not run.
+
+**Cost.** A new node that takes over 15 s to open its Raft port needs the command repeated.
+
+**Left.** Ratis has no call that ends a staged change. So a node that dies during its catch-up still costs five minutes, and a leader that stops during any catch-up leaves its shard to an election.
