@@ -25,6 +25,5 @@ That becomes a time of day if the byte has only just been read, or if the two cl
 
 **Cost.** One more call to Lua for each answer, which was not measured. A request that comes in parts may still get a no-bid, if it is among its thread's first after the pause.
 
-**Found on the way, and not fixed.** The fixer, a model, compared dates under random pauses. If a request's start comes in a pause that HAProxy's clock counts, and its end after `awake` has caught up, it is dated from the pause's end.
-In a stall of 300 ms the date was 233 ms late before this fix, and 230 ms after it. A fix would have to remember what `awake` was at the first byte, and none was tried.
-`knownIssueHaproxyMissesAPauseInWhichOnlyARequestsStartCame` shows it.
+**Found on the way.** The fixer, a model, compared dates under random pauses. If a request's start comes in a pause that HAProxy's clock counts, and its end after `awake` has caught up, it is dated from the pause's end.
+In a stall of 300 ms the date was 233 ms late before this fix, and 230 ms after it. It has [its own entry](bug-haproxy-misses-pause-of-split-request.md).

@@ -42,4 +42,7 @@ A leaving worker closes its idle connections before any Lua runs. We found no sa
 - Waiting for the next request in the `post_action` needs the raw socket, which ends keep-alive.
 - `keepalive_min_timeout` is made for this, but needs nginx 1.27.4, and the file must load on 1.22.
 
+We can't require a newer nginx. Debian 12 has only 1.22.1. conda-forge has 1.31.1, but that build has no Lua module, and the file needs Lua to date requests, stop late bids and resend wins.
+Users would have to build their own. nginx's files have no test of the version, and one that does not know a directive refuses to start. So `keepalive_min_timeout` has not been tried with this file.
+
 `HastySendersTest.knownIssueAnNginxReloadDropsAWinOnItsWayOverAnIdleConnection` shows it.

@@ -57,35 +57,58 @@ core.register_converters("now_ms", now_ms)
 
 -- The time up to which this thread has read its sockets. It does for one thread what proc.awake does for all.
 
--- Returns a function that says how far that is behind the given clock.
+local STEP_MS, MOST_LATE_TICKS = 10, 1000
+
+-- Returns a function that says how far that is behind the given clock, and the last ticks that found it over a step behind.
 local function lag_by(clock)
-    local awake = clock()
+    local awake, late_ticks = clock(), {}
     core.register_task(function()
         local ticks = { awake, awake, awake, awake }
         while true do
             local now = clock()
+            if now - awake > STEP_MS then
+                table.insert(late_ticks, 1, { at = now, awake = awake })
+                late_ticks[MOST_LATE_TICKS + 1] = nil
+            end
             table.insert(ticks, now)
-            awake = math.min(math.max(awake + 10, table.remove(ticks, 1)), now)
+            awake = math.min(math.max(awake + STEP_MS, table.remove(ticks, 1)), now)
             core.msleep(3)
         end
     end)
     return function()
         return clock() - awake
-    end
+    end, late_ticks
 end
 
 -- The first is exact, and the second sees every pause.
 local lag_by_passes = lag_by(pass_ms)
-local lag_by_uptime = lag_by(function()
+local lag_by_uptime, late_ticks = lag_by(function()
     return uptime and uptime_ms() or loaded_at
 end)
 
 local function thread_lag_ms()
-    return math.max(lag_by_passes(), lag_by_uptime() - 10)
+    return math.max(lag_by_passes(), lag_by_uptime() - STEP_MS)
 end
 
 core.register_converters("thread_awake_ms", function(pass_began_ms)
     return tonumber(pass_began_ms) - thread_lag_ms()
+end)
+
+-- The same, as it was when this thread read the request's first byte.
+core.register_fetches("thread_awake_then_ms", function(txn)
+    local began = txn:get_var("txn.began")
+    if not boot then
+        return began
+    end
+    local age = now_ms(txn.f:date(0, "ms")) - began
+    local read_at, lag = uptime_ms() - age, 0
+    for _, tick in ipairs(late_ticks) do
+        if tick.at < read_at - STEP_MS then
+            break
+        end
+        lag = math.max(lag, read_at - tick.awake)
+    end
+    return began - lag
 end)
 
 -- The first byte of a request on a connection that has had an answer.
@@ -281,6 +304,9 @@ function Relay:pass_answers(txn, channel)
         end
         now = due < math.huge and now_ms(txn.f:date(0, "ms")) + self.waited_ms or now
     until now <= due
+    if self.answered == self.asked then
+        self.waited_ms = 0
+    end
 end
 
 function Relay:tcp_payload(txn, channel)
@@ -288,7 +314,7 @@ function Relay:tcp_payload(txn, channel)
         self:pass_answers(txn, channel)
     elseif channel:input() > 0 then
         -- The HTTP side may run on another thread, and can't see how long these bytes waited for this one.
-        self.waited_ms = math.max(self.answered < self.asked and self.waited_ms or 0, thread_lag_ms())
+        self.waited_ms = math.max(self.waited_ms, thread_lag_ms())
         self:read_lines(channel:data(), self.note_request)
     end
 end

@@ -241,32 +241,84 @@ class BalancerClocksTest {
         }
     }
 
-    @Test
-    void knownIssueHaproxyMissesAPauseInWhichOnlyARequestsStartCame() throws Exception {
+    /** Each answer to a bid request pauses the thread. The request is split in its first line, or before its body. */
+    @ParameterizedTest
+    @CsvSource({"bid, 20, false", "bid, 58, false", "bid, 20, true", "win, 20, false", "none, 20, false"})
+    void haproxySeesAPauseInWhichOnlyARequestsStartCame(String opening, int split, boolean pausesAgain)
+            throws Exception {
+        String request = bidRequest("split");
         try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
-                Socket first = balancer.connect();
-                Socket second = balancer.connect()) {
-            send(second, bidRequest("opening"));
-            head(second);
-            send(first, bidRequest("first"));
-            Thread.sleep(50);
-            send(second, bidRequest("split").substring(0, 20));
-            long began = System.currentTimeMillis();
-            head(first);
-            Thread.sleep(100);
-            send(second, bidRequest("split").substring(20));
-            head(second);
-            // A busy machine may date any request early, or answer in the bidder's place.
-            long stamp = standIn.stamps.getOrDefault("split", 0L);
-            if (stamp >= began + 100) {
-                expectToFail(() -> assertThat(stamp).isLessThan(began + 100));
-            }
+                Socket first = balancer.connect()) {
+            // A busy machine may make the balancer answer in the bidder's place.
+            TestCluster.await("a request during the pause", PATIENCE, () -> {
+                try (Socket second = balancer.connect()) {
+                    second.setTcpNoDelay(true);
+                    if (!opening.equals("none")) {
+                        send(second, opening.equals("win") ? win("opening") : bidRequest("opening"));
+                        head(second);
+                    }
+                    send(first, bidRequest("first"));
+                    Thread.sleep(50);
+                    send(second, request.substring(0, split));
+                    long began = System.currentTimeMillis();
+                    head(first);
+                    Thread.sleep(100);
+                    if (pausesAgain) {
+                        send(first, bidRequest("first"));
+                        head(first);
+                    }
+                    send(second, request.substring(split));
+                    head(second);
+                    assertThat(standIn.stamps.getOrDefault("split", 0L)).isLessThan(began + 100);
+                    return standIn.stamps.containsKey("split");
+                }
+            });
+        }
+    }
+
+    @Test
+    void aRequestThatBeginsAfterAPauseOfHaproxyIsDatedByItsFirstByte() throws Exception {
+        try (Balancer balancer = haproxyThatStallsBefore("    http-response del-header");
+                Socket exchange = balancer.connect()) {
+            exchange.setTcpNoDelay(true);
+            // A busy machine may date any request too early.
+            TestCluster.await("a date after the pause", PATIENCE, () -> {
+                send(exchange, bidRequest("first"));
+                head(exchange);
+                Thread.sleep(150);
+                long began = System.currentTimeMillis();
+                send(exchange, bidRequest("split").substring(0, 20));
+                Thread.sleep(100);
+                send(exchange, bidRequest("split").substring(20));
+                head(exchange);
+                return standIn.stamps.getOrDefault("split", 0L) > began - 50;
+            });
+        }
+    }
+
+    /** HAProxy spreads the first runs of all its checks over the interval of a slow one. */
+    @Test
+    void haproxysClockRunsFromTheStartThoughACheckIsSlow() throws Exception {
+        String slow = "backend slow\n    server s 127.0.0.1:%d check inter 1h\n"
+                .formatted(standIn.bidder().bidPort());
+        try (Balancer balancer = Balancer.haproxy(
+                        dir, Collections.nCopies(3, standIn.bidder()), Front.PLAIN, text -> text + slow);
+                Socket exchange = balancer.connect()) {
+            long started = System.currentTimeMillis();
+            TestCluster.await("a date after the start", PATIENCE, () -> {
+                send(exchange, bidRequest("next"));
+                head(exchange);
+                return standIn.stamps.getOrDefault("next", 0L) > started + 100;
+            });
         }
     }
 
     /** The stand-in's deadline ignores the stamp, so only the relay can make this bid late. */
-    @Test
-    void theRelayCountsTheWaitForItsOwnThread() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRelayCountsTheWaitForItsOwnThread(boolean endsAfterPause) throws Exception {
+        String request = bidRequest("due-150");
+        int split = endsAfterPause ? 10 : request.length();
         String rule = "    tcp-request content switch-mode";
         String stall = "    tcp-request content set-var(txn.stall) lua.stall if { var(txn.start) -m beg STALL }\n";
         try (Balancer balancer = haproxyThatCanStall(text -> text.replace("shards by-thread", "thread 1")
@@ -279,7 +331,9 @@ class BalancerClocksTest {
                 try (Socket stalling = balancer.connect()) {
                     send(stalling, "STALL\n");
                     Thread.sleep(50);
-                    send(exchange, bidRequest("due-150"));
+                    send(exchange, request.substring(0, split));
+                    Thread.sleep(endsAfterPause ? SLOW_MILLIS : 0);
+                    send(exchange, request.substring(split));
                     boolean isBid = head(exchange).startsWith("HTTP/1.1 200");
                     exchange.getInputStream().skipNBytes(isBid ? 2 : 0);
                     return !isBid;

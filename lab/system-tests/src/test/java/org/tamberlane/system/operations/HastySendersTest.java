@@ -157,6 +157,24 @@ class HastySendersTest {
 
     /** The wait stands for the time that the win, and the news of the close, spend on their ways. */
     @Test
+    void nginxPassesOnTheWinsOfASenderThatIgnoresTheEndOfItsConnection() throws Exception {
+        try (Balancer balancer = Balancer.nginxWithKeepaliveTime(dir, Collections.nCopies(3, sound), 300);
+                Socket sender = balancer.connect()) {
+            sender.setTcpNoDelay(true);
+            send(sender, win("slow") + win("next") + win("held"));
+            for (long end = System.nanoTime() + PATIENCE.toNanos(); !wins.contains("held"); Thread.sleep(5)) {
+                assertThat(System.nanoTime()).isLessThan(end);
+                try {
+                    send(sender, win("more"));
+                } catch (IOException ended) {
+                    break;
+                }
+            }
+            TestCluster.await("the win behind the last answer", PATIENCE, () -> wins.contains("held"));
+        }
+    }
+
+    @Test
     void knownIssueAnNginxReloadDropsAWinOnItsWayOverAnIdleConnection() throws Exception {
         try (Balancer balancer = Balancer.reloadableNginx(dir, Collections.nCopies(3, sound));
                 Socket sender = balancer.connect()) {
