@@ -281,8 +281,11 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-given-up-cut-restores-price](bug-given-up-cut-restores-price.md) | A given-up budget cut undid a confirmed price cut |
 | [bug-haproxy-drops-closed-first-request](bug-haproxy-drops-closed-first-request.md) | HAProxy dropped a first request whose sender had already closed |
 | [bug-haproxy-failed-reload-ends-balancer](bug-haproxy-failed-reload-ends-balancer.md) | A reload of HAProxy that can't bind a port ends the running balancer |
+| [bug-haproxy-failed-sf-drops-wins](bug-haproxy-failed-sf-drops-wins.md) | A reload by `-sf` that can't bind a port drops 2 s of wins |
+| [bug-haproxy-misses-pause-of-split-request](bug-haproxy-misses-pause-of-split-request.md) | A request that began in a pause of HAProxy and ended after it could get a late bid |
 | [bug-haproxy-pause-ages-idle-connections](bug-haproxy-pause-ages-idle-connections.md) | After a pause of HAProxy, each idle connection's next request gets no bid, however much later |
 | [bug-haproxy-reload-drops-waiting-senders](bug-haproxy-reload-drops-waiting-senders.md) | An HAProxy reload drops the pipelined wins of senders that are still there |
+| [bug-haproxy-reload-refuses-bids](bug-haproxy-reload-refuses-bids.md) | Each reload of HAProxy gave 0.2 s of no-bids on new connections |
 | [bug-healed-region-stops-paced](bug-healed-region-stops-paced.md) | When a cut-off region comes back, paced campaigns stop bidding everywhere for minutes |
 | [bug-hung-disk-refuses-slowly](bug-hung-disk-refuses-slowly.md) | Where a hung disk costs the majority, an edit is refused after 10 s |
 | [bug-import-on-slow-links-stops-bids](bug-import-on-slow-links-stops-bids.md) | An import over very slow links between ledger nodes stops the shard's bidding |
@@ -297,6 +300,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
+| [bug-nginx-holds-wins-of-endless-sender](bug-nginx-holds-wins-of-endless-sender.md) | nginx held a sender's wins for as long as it kept sending |
 | [bug-nginx-stop-drops-pipelined-wins](bug-nginx-stop-drops-pipelined-wins.md) | A graceful stop of nginx dropped pipelined wins, and a reload closes idle connections |
 | [bug-origin-bad-sector](bug-origin-bad-sector.md) | An unreadable `origin` kept a node from starting beside a sound copy |
 | [bug-origin-has-no-checksum](bug-origin-has-no-checksum.md) | One bad bit in `origin` made a healthy node call itself foreign |
