@@ -58,7 +58,9 @@ public final class SendWindow {
     }
 
     private long usualNanos() {
-        return ownNanos + furtherNanos;
+        // An entry may wait for the sync that is under way before it has its own.
+        long syncNanos = step == Step.LEADER_TO_LOG ? Math.max(0, ownNanos - step.waitNanos) : 0;
+        return Math.min(ownNanos + syncNanos, step.longestUsualNanos) + furtherNanos;
     }
 
     /** At least 1. A sender may always finish the batch that fills it. */

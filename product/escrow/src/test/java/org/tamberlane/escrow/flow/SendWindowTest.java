@@ -3,6 +3,7 @@ package org.tamberlane.escrow.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,22 @@ class SendWindowTest {
 
         assertThat(least).isGreaterThan(20_000 * 100 / 1_000 / 2);
         assertThat(window.size()).isGreaterThan(20_000 * 600 / 1_000);
+    }
+
+    /** An entry waits for the sync that is under way, and then for its own. */
+    @ParameterizedTest
+    @ValueSource(longs = {400, 550, 700})
+    void slowSyncsAreNoQueue(long syncMillis) {
+        run(20_000, 100);
+        var random = new SplittableRandom(1);
+        for (int entry = 0; entry < 3_000; entry++) {
+            int underWay = Math.min(window.size(), 1_000);
+            long tookMillis = 80 + syncMillis + random.nextLong(syncMillis);
+            window.answered(Math.ceilDiv(underWay, 10), underWay, tookMillis * 1_000_000);
+            if (entry >= 1_000) {
+                assertThat(window.size()).isGreaterThan(500);
+            }
+        }
     }
 
     /** Returns the least size on the way. */
