@@ -30,8 +30,21 @@ import org.tamberlane.status.NodeReport;
 record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplier<List<NodeReport>> heard) {
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
+    /** A bidder may bid at once, but its first report waits for up to a second there, and again at its broker. */
+    private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
+
     /** Safe to repeat, which finishes an upgrade that reached only some shards. */
     void run() {
+        try {
+            Thread.sleep(REPORT_DELAY);
+            upgradeIfAllCan();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+
+    private void upgradeIfAllCan() throws InterruptedException {
         shards.forEach(HostedShard::catchUp);
         SortedMap<String, Integer> newestByNode = census();
         int newest = newestByNode.values().stream().reduce(Format.NEWEST, Math::max);
@@ -58,7 +71,7 @@ record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplie
                 .toBytes();
     }
 
-    private SortedMap<String, Integer> census() {
+    private SortedMap<String, Integer> census() throws InterruptedException {
         SortedSet<String> members = new TreeSet<>(List.of(self));
         shards.forEach(shard -> members.addAll(shard.log().status().members()));
         SortedMap<String, Integer> newestByNode = new TreeMap<>();
@@ -74,9 +87,6 @@ record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplie
                 nodes.forEach(node -> newestByNode.merge(node.getKey(), node.getValue(), Math::min));
             } catch (IOException _) {
                 silent.add(member);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new UnavailableException("this node is stopping", e);
             }
         }
         if (!silent.isEmpty()) {
