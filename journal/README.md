@@ -307,6 +307,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-plan-below-zero](bug-plan-below-zero.md) | A plan below zero made an entry that no replica could read |
 | [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
+| [bug-record-check-missed-overspends](bug-record-check-missed-overspends.md) | The record's checker seemed to miss an overspend of 15% |
 | [bug-refusal-after-restore-is-free](bug-refusal-after-restore-is-free.md) | After a restore, a refused win did not count against its budget |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |
@@ -319,6 +320,8 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-seat-read-as-octal](bug-seat-read-as-octal.md) | `seat: 0042` bid as the seat 34 |
 | [bug-slow-clock-stops-the-date](bug-slow-clock-stops-the-date.md) | One slow clock and a lost region stopped the date |
 | [bug-slow-syncs-elect-nobody](bug-slow-syncs-elect-nobody.md) | A ledger went through a term a second without a leader |
+| [bug-slow-syncs-hold-money](bug-slow-syncs-hold-money.md) | Slow syncs slow the ledger's time, so money returns late |
+| [bug-slow-syncs-throttle-bids](bug-slow-syncs-throttle-bids.md) | With syncs of 0.4 s, 40 wins a second passed for an overload |
 | [bug-small-wrong-answers](bug-small-wrong-answers.md) | Nine small wrong answers |
 | [bug-sound-text-called-garbled](bug-sound-text-called-garbled.md) | Sound ads were refused as garbled |
 | [bug-spool-stalls-after-later-outage](bug-spool-stalls-after-later-outage.md) | After an earlier outage, the next spool hardly drained |
@@ -329,6 +332,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-text-mark-kept-in-lists](bug-text-mark-kept-in-lists.md) | A CSV list keeps a spreadsheet's mark for text, so the block blocks nothing |
 | [bug-two-slow-disks](bug-two-slow-disks.md) | Two slow disks passed the leadership back and forth |
 | [bug-unheard-failures](bug-unheard-failures.md) | Failures that nobody heard of |
+| [bug-upgrade-misses-new-bidder](bug-upgrade-misses-new-bidder.md) | `ledger upgrade` passed over an old bidder that had just begun to bid |
 | [bug-upgrade-renumbers-key](bug-upgrade-renumbers-key.md) | The upgrade renumbered a signing key that was written `010` |
 | [bug-vast-read-by-pattern](bug-vast-read-by-pattern.md) | A VAST's comment or extension is taken for its duration or for a wrapper |
 | [bug-vouch-for-cut-log](bug-vouch-for-cut-log.md) | A node could be vouched for after damage had cut its log |

@@ -19,5 +19,4 @@ Models found these by reading, or saw them once while they tested something else
 **Checks**
 
 - The simulator's `EditCall` refuses a stalled edit that changes no limit, so a repeated pause is tried less.
-- `record_check.py` missed two doctored overspends of 15% in a record that crossed midnight, and caught those of 50%.
 - `auction_resume_bids_old_price` once had 2 of 48,623 bids at a price that was cut 5 s before, on starved processors. A second run had none.

@@ -5,6 +5,7 @@ Each forgery changes a copy of the record in one way, and must break the rule na
 """
 
 import json
+import math
 import subprocess
 import sys
 import tempfile
@@ -41,15 +42,41 @@ def rewrite_win(record: Record, lines_for: Callable[[Json], Record]) -> None:
         read["reply"] = [new for line in read["reply"] for new in (lines_for(line) if line == chosen else [line])]
 
 
-def overbid(record: Record, kind: str) -> None:
-    """Adds one bid, of 15% of the budget, beside the last real one of a campaign that has spent nearly all."""
-    spent = {line["campaign"]: Decimal(line["charged"]) for line in of(record, "end-spends")[-1]["reply"]}
-    field = "total_budget" if kind == "t" else "daily_budget"
-    budgets = {c["id"]: Decimal(c[field]) for c in of(record, "end-campaigns")[-1]["reply"] if c["id"][0] == kind}
-    name = max(budgets, key=lambda each: spent[each] / budgets[each])
-    last = [ask for ask in of(record, "ask") if ask["c"] == name and ask["bids"] and not ask["test"]][-1]
-    quantity = int(budgets[name] * 150 / Decimal(last["bids"][0]["cpm"])) + 1
-    record.append(last | {"bids": [last["bids"][0] | {"id": "forged", "qty": quantity}]})
+def budgets_until(record: Record, name: str, field: str, moment: float) -> list[Decimal]:
+    """Every budget that had been asked for by then."""
+    ops = [op for op in of(record, "op") if op["c"] == name and op["t"] <= moment]
+    return [Decimal(op["body"][field]) for op in ops if op["body"].get(field)]
+
+
+def overspend(record: Record, kind: str, side: Callable[..., str], as_open_bid: bool) -> None:
+    """Takes the first or last day of a campaign to 115% of its budget, with one more bid or one dearer win.
+
+    The amount is what it takes. A fixed 15% more is no overspend where a day, or the last budget, had that much room.
+    """
+    field, lines = "total_budget" if kind == "t" else "daily_budget", of(record, "end-wins")[-1]["reply"]
+    asks = {bid["id"]: ask for ask in of(record, "ask") for bid in ask["bids"]}
+    days: dict[str, dict[str, Record]] = {}
+    for line in lines:
+        if line["campaign"][0] == kind and not line["flags"]:
+            days.setdefault(line["campaign"], {}).setdefault(line["day"], []).append(line)
+    name = max(days, key=lambda each: (len(days[each]), len(days[each][side(days[each])])))
+    day = side(days[name])
+    last = max(days[name][day], key=lambda line: asks[line["bid_id"]]["t0"])
+    ask = asks[last["bid_id"]]
+    counted = [line for line in lines if line["campaign"] == name and (kind == "t" or line["day"] == day)]
+    if as_open_bid:
+        counted = [line for line in counted if asks[line["bid_id"]]["t1"] < ask["t0"] and "late" not in line["flags"]]
+    midnight = -of(record, "setup")[0]["wall"] % 86400
+    until = ask["t1"] if as_open_bid else midnight + 2 if day != max(days[name]) and kind != "t" else math.inf
+    more = max(budgets_until(record, name, field, until)) * Decimal("1.15")
+    more -= sum(Decimal(line["charged"]) for line in counted)
+    if as_open_bid:
+        quantity = int(more * 1000 / Decimal(ask["bids"][0]["cpm"]))
+        record.append(ask | {"bids": [ask["bids"][0] | {"id": "forged", "qty": quantity}]})
+        return
+    dearer = f"{Decimal(last['charged']) + more:.9f}"
+    for read in of(record, "end-wins"):
+        read["reply"] = [line | {"cost": dearer, "charged": dearer} if line == last else line for line in read["reply"]]
 
 
 def late_bid(record: Record) -> None:
@@ -93,8 +120,12 @@ FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
         lambda r: rewrite_win(r, lambda line: [line | {"charged": "0", "written_off": line["cost"]}]),
     ),
     ("M29 a win has its bid's day", lambda r: rewrite_win(r, lambda line: [line | {"day": "2020-01-01"}])),
-    ("B6 charges plus open bids fit the daily budget", lambda r: overbid(r, "d")),
-    ("M1 charges plus open bids fit the total budget", lambda r: overbid(r, "t")),
+    ("B6 charges plus open bids fit the daily budget", lambda r: overspend(r, "d", min, True)),
+    ("B6 charges plus open bids fit the daily budget", lambda r: overspend(r, "d", max, True)),
+    ("M1 charges plus open bids fit the total budget", lambda r: overspend(r, "t", max, True)),
+    ("B2 a day's charges fit that day's highest budget", lambda r: overspend(r, "d", min, False)),
+    ("B2 a day's charges fit that day's highest budget", lambda r: overspend(r, "d", max, False)),
+    ("M1 all days' charges fit the highest total budget", lambda r: overspend(r, "t", max, False)),
     ("B1 no bid is late", late_bid),
     ("B5 A7 every edit holds within 2 s", bid_after_pause),
     ("A1 spend has every acknowledged win", stale_spend),
