@@ -7,6 +7,8 @@ import com.sun.management.ThreadMXBean;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.management.ManagementFactory;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.json.JsonOutput;
@@ -40,13 +42,39 @@ class GarbageTest implements Buyer, Reservation {
         byte[] body = Market.request(imp, "'bcat':['IAB1','BSW1'],'site':{'cat':['483'],'cattax':7}")
                 .replace('\'', '"')
                 .getBytes(UTF_8);
+        assertNoGarbage(market, body, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "https://play.google.com/store/apps/details?id=com.g#",
+                "https://apps.apple.com/us/app/some-game/id12345#?uo=4",
+                "https://channelstore.roku.com/details/#/foo",
+                "https://www.amazon.com/dp/B00AAA#",
+                "https://m.store.example/app/#"
+            })
+    void aStoresPageThatCameBeforeMakesNone(String page) {
+        Market market = Market.withTargeting("'blocked_properties':['bad.example']");
+        String pages = IntStream.range(1_000, 1_010)
+                .mapToObj(number -> "'" + page.replace("#", "" + number) + "'")
+                .collect(Collectors.joining(","));
+        String app = "'app':{'bundle':'com.game','storeurl':'" + page.replace("#", "1000") + "'}";
+        byte[] body = Market.request(Market.BANNER_IMP, app + ",'bapp':[" + pages + "],'badv':[" + pages + "]")
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        assertNoGarbage(market, body, true);
+    }
+
+    private void assertNoGarbage(Market market, byte[] body, boolean withReading) {
         var auctioneer = new Auctioneer(this, 1);
         var out = new JsonOutput();
         LongList garbage = new LongArrayList();
         int bids = 0;
         for (int i = -REQUESTS; i < REQUESTS; i++) {
+            long start = THREADS.getCurrentThreadAllocatedBytes();
             auctioneer.read(body, 0, body.length);
-            long before = THREADS.getCurrentThreadAllocatedBytes();
+            long before = withReading ? start : THREADS.getCurrentThreadAllocatedBytes();
             bids += auctioneer.bid(market.index, market.exchange, market.now.toEpochMilli());
             out.clear();
             auctioneer.writeResponse(market.exchange, out);

@@ -19,6 +19,7 @@ class VastTest {
                 "<Extensions><Extension><Duration>15000</Duration><Wrapper>x</Wrapper></Extension></Extensions>",
                 "<CreativeExtensions><x:Duration>30</x:Duration></CreativeExtensions>",
                 "<AdParameters><duration>30</duration></AdParameters>",
+                "<Error>https://a.example/?a&b</Error><!-- <Duration>30</Duration> -->",
                 "<?note <Wrapper ?>"
             })
     void otherTextStatesNothing(String extra) {
@@ -38,6 +39,16 @@ class VastTest {
                 "<vast><ad><wrapper/></ad></vast>",
                 "<VAST><Extensions/><Error>https://a.example/?a&b</Error><Linear><Duration>00:00:30</Duration>",
                 "<VAST><Ad><Extensions></Ad><Ad><Duration>00:00:30</Duration></Ad></VAST>",
+                "<VMAP><VASTAdData><![CDATA[<VAST><Duration>00:00:30</Duration></VAST>]]></VASTAdData></VMAP>",
+                "<VMAP><VAST><Duration>15</Duration></VAST><a><![CDATA[<VAST version=`4.2`/>]]></a></VMAP>",
+                "<VMAP><VAST><Duration>15</Duration></VAST><Extension><VAST><Wrapper/></VAST></Extension></VMAP>",
+                "<VAST><InLine><Extension><Linear><Duration>00:00:30</Duration></Linear></InLine></VAST>",
+                "<VAST><InLine><Duration>15</Duration><Extension><Duration>30</Duration></InLine></VAST>",
+                "<VAST><InLine><AdSystem version=`1>x</AdSystem><Duration>30</Duration></InLine></VAST>",
+                "<VAST><InLine><AdTitle><![CDATA[x]></AdTitle><Duration>30</Duration></InLine></VAST>",
+                "<VAST><InLine><a><![CDATA[x]></a><Duration>30</Duration><a><![CDATA[x]]></a></InLine></VAST>",
+                "<VAST><!-- x -><Wrapper></Wrapper></VAST>",
+                "<VAST a=`1><Duration>30</Duration></VAST>",
                 "<![CDATA[<VAST><Duration>00:00:30</Duration></VAST>]]>",
                 "<!DOCTYPE VAST [<!ENTITY a `b`>]><VAST><Duration>00:00:30</Duration></VAST>"
             })

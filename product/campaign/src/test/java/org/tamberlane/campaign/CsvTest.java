@@ -205,6 +205,15 @@ class CsvTest {
     }
 
     @Test
+    void aFormulaOfNoTextIsNoEntry() throws IOException {
+        Targeting targeting = apply("id\tcities\tregions\na\t=\"\"\t=\"NY\"|=\"\"|=\" \"")
+                .offer()
+                .targeting();
+        assertThat(targeting.cities()).isEmpty();
+        assertThat(targeting.regions()).containsExactly("NY");
+    }
+
+    @Test
     void aFormulaThatOnlyQuotesTextIsThatText() throws IOException {
         assertThat(apply("id,advertiser\n=\"007\",=\"008\"").advertiser()).isEqualTo("008");
         assertThat(apply("id,advertiser\na,'=\"008\"").advertiser()).isEqualTo("=\"008\"");
@@ -244,7 +253,7 @@ class CsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"09:00-17:00", "09:00-11:00", "9:00-11", "09:00:00-17:00", "09:00 -1700"})
+    @ValueSource(strings = {"09:00-17:00", "09:00-11:00", "9:00-11", "09:00-1100", "09:00:00-17:00", "09:00 -1700"})
     void aRangeOfHoursIsNoTimeWithAnOffset(String hours) {
         assertThatExceptionOfType(InvalidFieldException.class)
                 .isThrownBy(() -> apply("id,start_time\na,2027-03-01 " + hours))

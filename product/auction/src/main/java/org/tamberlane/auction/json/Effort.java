@@ -35,7 +35,16 @@ public final class Effort {
             highBits |= word & Words.HIGH_BITS;
             percents |= Words.firstOf(word, '%');
         }
-        // Normalising a run of combining marks takes quadratic time.
-        spend(highBits != 0 ? 12L * length + (long) length * length / 256 : percents != 0 ? 8L * length : 2L * length);
+        spend(highBits != 0 ? 12L * length + ofSortingMarks(length) : percents != 0 ? 8L * length : 2L * length);
+    }
+
+    /** For a name whose letters and marks are about to be composed. */
+    public void spendOnComposing(int bytes) {
+        spend(2L * bytes + ofSortingMarks(bytes));
+    }
+
+    /** Normalising a run of combining marks takes quadratic time. */
+    private static long ofSortingMarks(int bytes) {
+        return (long) bytes * bytes / 256;
     }
 }

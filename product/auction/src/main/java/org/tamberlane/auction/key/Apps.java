@@ -31,4 +31,21 @@ public final class Apps {
         reading.values().forEach(each -> keys.add(Kind.PROPERTY.key(each)));
         return !PropertyNames.HIDES_BUNDLE.equals(reading.fault());
     }
+
+    /** As {@link Kind#addUntidy}, for an entry of {@code bapp}. A store's page there blocks no ads of the store. */
+    public static boolean addBlocked(Text entry, KeySet keys) {
+        String text = entry.toString();
+        return Kind.PROPERTY.addUntidy(text, PropertyNames.ofApp(text), keys);
+    }
+
+    /** Adds the app that a {@code storeurl} shows, or else its site, unless that is a store which hides the app. */
+    public static void addStoreUrl(Text url, Sites sites, KeySet keys) {
+        String text = Kind.untidyStart(url);
+        String app = PropertyNames.appOfPage(text);
+        if (!app.isEmpty()) {
+            keys.add(Kind.PROPERTY.key(app));
+        } else if (!PropertyNames.HIDES_BUNDLE.equals(PropertyNames.ofApp(text).fault())) {
+            sites.addBlockable(url, keys);
+        }
+    }
 }

@@ -6,6 +6,7 @@ import static org.tamberlane.auction.json.Words.HIGH_BITS;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
 import java.util.List;
+import org.tamberlane.auction.json.Effort;
 import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.json.Utf8;
 import org.tamberlane.auction.json.Words;
@@ -110,7 +111,10 @@ public enum Kind {
     /** As {@link #addPlain}, for all that any entry names. False if it has a wildcard that can't be matched. */
     public boolean addUntidy(Text entry, KeySet keys) {
         String text = entry.toString();
-        Reading reading = read(text);
+        return addUntidy(text, read(text), keys);
+    }
+
+    boolean addUntidy(String text, Reading reading, KeySet keys) {
         for (int i = 0; i < reading.values().size(); i++) {
             Text name = Text.of(reading.values().get(i));
             keys.add(hash(name, start(name), name.length()));
@@ -158,11 +162,15 @@ public enum Kind {
         return new String(value.bytes(), value.offset(), Math.min(value.length(), MAX_UNTIDY_BYTES), UTF_8);
     }
 
-    /** Whether {@link #key} has to parse or compose it. */
-    public boolean needsParsing(Text value) {
+    /** Allows for any parsing or composing that {@link #key} has to do. */
+    public void spendOnKey(Text value, Effort effort) {
         int from = start(value);
         int to = end(value, from);
-        return to == NOT_PLAIN || Composition.mayChange(value, from, to);
+        if (to == NOT_PLAIN) {
+            effort.spendOnParsing(value, MAX_UNTIDY_BYTES);
+        } else if (Composition.mayChange(value, from, to)) {
+            effort.spendOnComposing(to - from);
+        }
     }
 
     private void addWithParents(Text value, int from, int to, KeySet keys) {

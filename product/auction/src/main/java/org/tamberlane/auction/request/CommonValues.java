@@ -26,9 +26,7 @@ final class CommonValues {
     /** Reads a value whose key is about to be made, and allows for any parsing that takes. */
     static Text readName(JsonValues in, Kind kind) {
         Text name = in.text();
-        if (kind.needsParsing(name)) {
-            in.effort.spendOnParsing(name, Kind.MAX_UNTIDY_BYTES);
-        }
+        kind.spendOnKey(name, in.effort);
         return name;
     }
 

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
@@ -25,7 +26,8 @@ public final class CreativeLimits {
     public final KeySet allowedLanguages = new KeySet();
     public int categoryTaxonomy;
 
-    private final ParsedAddresses addresses = new ParsedAddresses();
+    private final ParsedAddresses sites = new ParsedAddresses(Kind.PROPERTY::addUntidy);
+    private final ParsedAddresses apps = new ParsedAddresses(Apps::addBlocked);
 
     void clear() {
 
@@ -50,16 +52,22 @@ public final class CreativeLimits {
 
     void read(int field, JsonValues in) {
         switch (field) {
-            case Field.BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories);
-            case Field.ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories);
+            case Field.BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories, null);
+            case Field.ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories, null);
             case Field.CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
-            case Field.BADV, Field.BAPP -> readList(in, Kind.PROPERTY, blockedAdvertisers, null);
+            case Field.BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null, sites);
+            case Field.BAPP -> readList(in, Kind.PROPERTY, blockedAdvertisers, null, apps);
             case Field.WLANG, Field.WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
             default -> in.skip();
         }
     }
 
-    private void readList(JsonValues in, Kind kind, KeySet keys, @Nullable CategoryList categories) {
+    private static void readList(
+            JsonValues in,
+            Kind kind,
+            KeySet keys,
+            @Nullable CategoryList categories,
+            @Nullable ParsedAddresses addresses) {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             Text entry = in.text();
@@ -70,7 +78,7 @@ public final class CreativeLimits {
                 continue;
             }
             in.effort.spendOnParsing(entry, Integer.MAX_VALUE);
-            if (!(kind == Kind.PROPERTY ? addresses.add(entry, keys) : kind.addUntidy(entry, keys))
+            if (!(addresses != null ? addresses.add(entry, keys, in.effort) : kind.addUntidy(entry, keys))
                     || (loneValue && entry.find(',', 0) < entry.length())) {
                 in.raiseDoubt();
             }

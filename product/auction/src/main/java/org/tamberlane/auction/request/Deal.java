@@ -47,9 +47,7 @@ public final class Deal {
                 default -> floor.read(field, in);
             }
         }
-        if (Kind.DEAL.needsParsing(id)) {
-            in.effort.spendOnParsing(id, Kind.MAX_UNTIDY_BYTES);
-        }
+        Kind.DEAL.spendOnKey(id, in.effort);
         key = Kind.DEAL.key(id);
         return in.endPart(outer) && key != Kind.NO_KEY;
     }

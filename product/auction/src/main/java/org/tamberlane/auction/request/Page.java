@@ -8,6 +8,7 @@ import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
+import org.tamberlane.auction.key.ParsedAddresses;
 import org.tamberlane.auction.key.Sites;
 
 /** What only some campaigns ask about the site, app or screen. It is read from the body when the first one does. */
@@ -19,6 +20,11 @@ public final class Page {
     private final IntArrayList positions = new IntArrayList();
     private final Sites sites = new Sites();
     private final KeySet blockableProperties = new KeySet();
+    private final KeySet ofStoreUrl = new KeySet();
+    private final ParsedAddresses storeUrls = new ParsedAddresses((url, keys) -> {
+        Apps.addStoreUrl(url, sites, keys);
+        return true;
+    });
     private final PageCategories categories = new PageCategories();
     private OwnCodes ownCodes = OwnCodes.NONE;
     private int bytes;
@@ -84,6 +90,7 @@ public final class Page {
         hostsRead = true;
         hidesSite = false;
         blockableProperties.clear();
+        ofStoreUrl.clear();
         boolean stated = false;
         boolean outer = in.beginPart();
         for (int i = 0; i < positions.size(); i++) {
@@ -105,15 +112,31 @@ public final class Page {
                     }
                     case Field.BUNDLE -> {
                         Text bundle = CommonValues.readApp(in);
-                        blockableProperties.add(Apps.key(bundle));
+                        blockableProperties.add(Kind.PROPERTY.key(bundle));
                         hidesSite |= !Apps.addBlockable(bundle, blockableProperties);
                     }
-                    case Field.STOREURL -> Apps.addBlockable(CommonValues.readApp(in), blockableProperties);
+                    case Field.STOREURL -> readStoreUrl();
                     default -> in.skip();
                 }
             }
         }
         hidesSite |= !in.endPart(outer) || (stated && blockableProperties.isEmpty());
+        blockableProperties.addAll(ofStoreUrl);
+    }
+
+    /** A request need not have one, so one that is no text raises no doubt. */
+    private void readStoreUrl() {
+        if (in.atObject()) {
+            in.skip();
+            return;
+        }
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            if (in.atScalar()) {
+                storeUrls.add(CommonValues.readApp(in), ofStoreUrl, in.effort);
+            } else {
+                in.skip();
+            }
+        }
     }
 
     private void readCategories() {

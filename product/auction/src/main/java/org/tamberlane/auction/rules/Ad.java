@@ -147,7 +147,7 @@ final class Ad {
         out.codes(ATTRIBUTES, Declarations.attributes(creative));
         out.codes(APIS, Declarations.apis(creative));
         if (creative.appBundle() != null) {
-            out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::ofApp);
+            out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::blocked);
         }
         int domains = out.open(DOMAINS, 0);
         out.addWithParents(Kind.PROPERTY, creative.domain());

@@ -61,6 +61,7 @@ final class Lists {
                 .filter(entry -> !entry.isEmpty())
                 .limit(MAX_ENTRIES + 1)
                 .map(entry -> refuseJson(TextMarks.remove(entry, column), column))
+                .filter(entry -> !entry.isEmpty())
                 .toList();
         if (entries.size() > MAX_ENTRIES) {
             throw new InvalidFieldException(column.path(), "has more than " + MAX_ENTRIES + " entries");

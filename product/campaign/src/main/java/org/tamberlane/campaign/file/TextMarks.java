@@ -23,7 +23,7 @@ final class TextMarks {
 
     /** The text of a formula that is nothing but text. Anything else stays as it is. */
     static String withoutFormula(String cell) {
-        if (cell.length() <= 3 || !cell.startsWith("=\"") || !cell.endsWith("\"")) {
+        if (cell.length() < 3 || !cell.startsWith("=\"") || !cell.endsWith("\"")) {
             return cell;
         }
         String quoted = cell.substring(2, cell.length() - 1);
@@ -43,7 +43,7 @@ final class TextMarks {
         }
         String text = withoutFormula(marked.group(1));
         if (!text.equals(marked.group(1))) {
-            return text;
+            return text.strip();
         }
         String rest = marked.group(1).substring(1);
         if ("'‘’".contains(marked.group(2)) && (DIGITS.matcher(rest).matches() || CampaignCells.isRewritten(rest))) {

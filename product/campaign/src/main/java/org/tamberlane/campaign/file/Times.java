@@ -55,7 +55,7 @@ final class Times {
     private static final List<DateTimeFormatter> SHORT_YEAR_FIRST = List.of(withTime("uu/M/d"), withTime("uu.M.d"));
 
     /** As in 09:00-11:00. A T, seconds or a space before the dash show that it is an offset. */
-    private static final Pattern LIKE_RANGE = Pattern.compile("(?i)(?<![T:\\d])\\d?\\d:\\d\\d-\\d\\d(?::\\d\\d)?$");
+    private static final Pattern LIKE_RANGE = Pattern.compile("(?i)(?<![T:\\d])\\d?\\d:\\d\\d-\\d\\d(?::?\\d\\d)?$");
 
     private static final int MOST_SECONDS_WEST = 12 * 3600;
 

@@ -1,6 +1,7 @@
 package org.tamberlane.campaign.meaning;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +19,10 @@ final class AppStores {
     /** The end of such an address, copied with its query. */
     private static final Pattern TAIL = pattern("(?:id)?(\\d{5,}+)[?&]|(\\w++\\.[\\w.]++)&\\w++=");
 
+    /** As the stores of Android's apps end a path with it. */
+    private static final String PACKAGE =
+            "/([a-z]\\w*+(?:\\.(?!html?\\b|php\\b)\\w++)++)(?=/?(?:$|[?#])|/download|/versions)";
+
     private static final List<Store> OTHERS = List.of(
             new Store("roku.", "/details/(\\w++)"),
             new Store("amazon.", "/(?:dp|gp/product|gp/aw/d)/(\\w{10})\\b|[?&]asin=(\\w++)|/android\\?p=([\\w.]++)"),
@@ -28,7 +33,12 @@ final class AppStores {
             new Store("microsoft.", "/(9\\w{11}|XP\\w{12})(?![\\w-])"),
             new Store("xbox.", "/(9\\w{11})(?![\\w-])"),
             new Store("playstation.", "/product/([\\w-]++)"),
-            new Store("huawei.", "/app/(C\\d++)"));
+            new Store("huawei.", "/app/(C\\d++)"),
+            new Store("apkpure.", PACKAGE),
+            new Store("apkcombo.", PACKAGE),
+            new Store("f-droid.", PACKAGE),
+            new Store("rustore.", PACKAGE),
+            new Store("cafebazaar.", PACKAGE));
 
     /** These show only apps. Roku's newer pages have a hash in place of the bundle. */
     private static final Pattern ONLY_APPS =
@@ -44,7 +54,7 @@ final class AppStores {
         }
 
         boolean has(Address address) {
-            int label = address.name().lastIndexOf(mark);
+            int label = address.name().contains(mark) ? address.name().lastIndexOf(mark) : -1;
             return label == 0
                     || (label > 0 && address.name().charAt(label - 1) == '.')
                     || address.text().startsWith(mark);
@@ -57,14 +67,25 @@ final class AppStores {
         if (!address.hasPath() && !address.name().isEmpty()) {
             return "";
         }
-        Matcher store = PLAY.matcher(text);
-        if (store.find()) {
-            return find(PLAY_ID, text, store.end());
+        // A search by pattern costs many times as much as one for plain text.
+        String lowerCase = text.toLowerCase(Locale.ROOT);
+        if (lowerCase.contains("play.google.com") || lowerCase.contains("market")) {
+            Matcher store = PLAY.matcher(text);
+            if (store.find()) {
+                return find(PLAY_ID, text, store.end());
+            }
         }
-        if (store.usePattern(APPLE).find(0)) {
-            return find(APPLE_ID, text, store.end());
+        if (lowerCase.contains(".apple.com")) {
+            Matcher store = APPLE.matcher(text);
+            if (store.find()) {
+                return find(APPLE_ID, text, store.end());
+            }
         }
-        return store.usePattern(TAIL).reset().lookingAt() ? id(store) : "";
+        if (text.indexOf('?') < 0 && text.indexOf('&') < 0) {
+            return "";
+        }
+        Matcher tail = TAIL.matcher(text);
+        return tail.lookingAt() ? id(tail) : "";
     }
 
     /** The app that it shows in another store, whose site may hold more than apps. */
@@ -79,8 +100,10 @@ final class AppStores {
 
     /** For an address that names no app of Google's or Apple's: whether it stands for apps whose bundles it does not show. */
     static boolean hidesBundle(Address address) {
+        String name = address.name();
         return address.hasPath()
-                && ONLY_APPS.matcher(address.name() + address.rest()).lookingAt();
+                && (name.contains("apple.co") || name.startsWith("play.") || name.startsWith("channelstore."))
+                && ONLY_APPS.matcher(name + address.rest()).lookingAt();
     }
 
     private static String find(Pattern id, String text, int from) {

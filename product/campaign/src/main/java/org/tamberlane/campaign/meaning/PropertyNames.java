@@ -88,16 +88,29 @@ public final class PropertyNames {
         return read(bundle, Use.APP);
     }
 
+    /**
+     * The app whose page in a known store it is, or else the empty text. It is read as one address, since the app's title
+     * in it may hold what separates names elsewhere.
+     */
+    public static String appOfPage(String page) {
+        Address address = parseStart(page.replace("&amp;", "&"));
+        String app = AppStores.ofGoogleOrApple(address);
+        return app.isEmpty() ? AppStores.ofOthers(address) : app;
+    }
+
     private static Reading read(String entry, Use use) {
         if (isPlain(entry)) {
             return Reading.of(entry);
         }
         List<String> names = new ArrayList<>(1);
         String fault = null;
+        String app = "";
         if (isOneTidyWord(entry)) {
             fault = readPart(entry, use, names);
         } else {
-            for (String part : SEPARATORS.split(tidy(entry).replace("&amp;", "&"))) {
+            String[] parts = SEPARATORS.split(tidy(entry).replace("&amp;", "&"));
+            app = use != Use.TARGET && parts.length > 1 && Address.hasScheme(parts[0]) ? appOfPage(entry) : "";
+            for (String part : parts) {
                 String faultOfPart = part.isEmpty() ? null : readPart(part, use, names);
                 fault = faultOfPart != null ? faultOfPart : fault;
             }
@@ -109,6 +122,9 @@ public final class PropertyNames {
         // Some exchanges send such text as a bundle, so it still matches itself.
         if (NO_NAME.equals(fault) && !PART_OF_URL.matcher(entry).find()) {
             names.add(entry.strip());
+        }
+        if (!app.isEmpty() && !names.contains(app)) {
+            names.add(app);
         }
         return new Reading(names, fault);
     }

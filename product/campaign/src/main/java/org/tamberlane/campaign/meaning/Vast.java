@@ -1,18 +1,29 @@
 package org.tamberlane.campaign.meaning;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.parsers.SAXParserFactory;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
+import org.jsoup.nodes.Node;
+import org.jsoup.nodes.TextNode;
 import org.jsoup.parser.Parser;
 import org.jsoup.select.NodeFilter.FilterResult;
 import org.tamberlane.campaign.Creative;
+import org.xml.sax.InputSource;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
 
 /**
  * What the markup of a video or audio spot states of itself. The parser takes XML that is not well formed, as players
- * often do, and neither reads a document type nor fetches anything.
+ * often do, and neither reads a document type nor fetches anything. Where it may have taken an element for
+ * something else, whatever looks like one counts too.
  */
 public final class Vast {
     /** What these hold is a vendor's own. */
@@ -28,6 +39,12 @@ public final class Vast {
     /** Far deeper than any VAST. An end tag is looked for at each level, and deeper elements are still read. */
     private static final int MAX_DEPTH = 32;
 
+    private static final Pattern VERSION =
+            Pattern.compile("(?i)<(?:\\w++:)?VAST\\s(?:[^<>]*?\\s)??version\\s*+=\\s*+[\"']\\s*+([\\d.]++)");
+    private static final Pattern DURATION =
+            Pattern.compile("(?i)<(?:\\w++:)?Duration\\b[^<>]*+>\\s*+(?:<!\\[CDATA\\[\\s*+)?([\\d:.]++)");
+    private static final Pattern WRAPPER = Pattern.compile("(?i)<(?:\\w++:)?Wrapper[\\s>]");
+
     final List<String> versions = new ArrayList<>();
     final List<String> durations = new ArrayList<>();
     boolean wrapper;
@@ -40,7 +57,13 @@ public final class Vast {
             document = parse(document.wholeText());
         }
         var vast = new Vast();
-        document.filter((node, _) -> node instanceof Element element ? vast.read(element) : FilterResult.CONTINUE);
+        document.filter((node, _) -> vast.read(node));
+        var apparent = new Vast();
+        apparent.search(media.markup());
+        boolean statesNoAd = vast.durations.isEmpty() && !vast.wrapper;
+        if (!vast.includes(apparent) && (statesNoAd || !isWellFormed(media.markup()))) {
+            vast.search(media.markup());
+        }
         return vast;
     }
 
@@ -48,14 +71,58 @@ public final class Vast {
         return Jsoup.parse(markup, Parser.xmlParser().setMaxDepth(MAX_DEPTH));
     }
 
-    private FilterResult read(Element element) {
-        String name = element.normalName().substring(element.normalName().indexOf(':') + 1);
+    /** Apart from ampersands, which hide no element. One with a document type is not read. */
+    private static boolean isWellFormed(String markup) {
+        try {
+            SAXParserFactory factory = SAXParserFactory.newDefaultInstance();
+            factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+            var text = new StringReader(markup.replace('&', ' ').strip());
+            factory.newSAXParser().parse(new InputSource(text), new DefaultHandler());
+            return true;
+        } catch (SAXException | IOException | ParserConfigurationException _) {
+            return false;
+        }
+    }
+
+    private FilterResult read(Node node) {
+        if (node instanceof TextNode text && text.getWholeText().contains("<") && !isWithin("inline", node)) {
+            search(text.getWholeText()); // It may be a whole VAST, as in a VMAP.
+        }
+        if (!(node instanceof Element element)) {
+            return FilterResult.CONTINUE;
+        }
+        String name = name(element);
         switch (name) {
             case "vast" -> versions.add(element.attr("version").strip());
             case "duration" -> durations.add(element.ownText().strip());
             case "wrapper" -> wrapper = true;
             default -> {}
         }
-        return FOREIGN.contains(name) ? FilterResult.SKIP_ENTIRELY : FilterResult.CONTINUE;
+        return FOREIGN.contains(name) && isWithin("vast", node) ? FilterResult.SKIP_ENTIRELY : FilterResult.CONTINUE;
+    }
+
+    private void search(String text) {
+        VERSION.matcher(text).results().forEach(found -> versions.add(found.group(1)));
+        DURATION.matcher(text).results().forEach(found -> durations.add(found.group(1)));
+        wrapper |= WRAPPER.matcher(text).find();
+    }
+
+    private boolean includes(Vast other) {
+        return Set.copyOf(versions).containsAll(other.versions)
+                && Set.copyOf(durations).containsAll(other.durations)
+                && (wrapper || !other.wrapper);
+    }
+
+    private static boolean isWithin(String name, Node node) {
+        for (Element above = node.parentElement(); above != null; above = above.parentElement()) {
+            if (name(above).equals(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static String name(Element element) {
+        return element.normalName().substring(element.normalName().indexOf(':') + 1);
     }
 }
