@@ -1,7 +1,7 @@
 package org.tamberlane.campaign.meaning;
 
-import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,22 +23,24 @@ final class AppStores {
     private static final String PACKAGE =
             "/([a-z]\\w*+(?:\\.(?!html?\\b|php\\b)\\w++)++)(?=/?(?:$|[?#])|/download|/versions)";
 
-    private static final List<Store> OTHERS = List.of(
-            new Store("roku.", "/details/(\\w++)"),
-            new Store("amazon.", "/(?:dp|gp/product|gp/aw/d)/(\\w{10})\\b|[?&]asin=(\\w++)|/android\\?p=([\\w.]++)"),
-            new Store("amzn:", "[?&](?:p|asin)=([\\w.]++)"),
-            new Store("samsung.", "/(?:appstore/app|detail)/(G\\d++|\\w++\\.[\\w.]++)|[?&]appId=([\\w.]++)"),
-            new Store("lgappstv.", "[?&]appId=([\\w.]++)"),
-            new Store("vizio.", "[?&]appId=([\\w.-]++)"),
-            new Store("microsoft.", "/(9\\w{11}|XP\\w{12})(?![\\w-])"),
-            new Store("xbox.", "/(9\\w{11})(?![\\w-])"),
-            new Store("playstation.", "/product/([\\w-]++)"),
-            new Store("huawei.", "/app/(C\\d++)"),
-            new Store("apkpure.", PACKAGE),
-            new Store("apkcombo.", PACKAGE),
-            new Store("f-droid.", PACKAGE),
-            new Store("rustore.", PACKAGE),
-            new Store("cafebazaar.", PACKAGE));
+    /** By a label of the store's hosts with the dot after it. */
+    private static final Map<String, Pattern> OTHERS = Map.ofEntries(
+            store("roku.", "/details/(\\w++)"),
+            store("amazon.", "/(?:dp|gp/product|gp/aw/d)/(\\w{10})\\b|[?&]asin=(\\w++)|/android\\?p=([\\w.]++)"),
+            store("samsung.", "/(?:appstore/app|detail)/(G\\d++|\\w++\\.[\\w.]++)|[?&]appId=([\\w.]++)"),
+            store("lgappstv.", "[?&]appId=([\\w.]++)"),
+            store("vizio.", "[?&]appId=([\\w.-]++)"),
+            store("microsoft.", "/(9\\w{11}|XP\\w{12})(?![\\w-])"),
+            store("xbox.", "/(9\\w{11})(?![\\w-])"),
+            store("playstation.", "/product/([\\w-]++)"),
+            store("huawei.", "/app/(C\\d++)"),
+            store("apkpure.", PACKAGE),
+            store("apkcombo.", PACKAGE),
+            store("f-droid.", PACKAGE),
+            store("rustore.", PACKAGE),
+            store("cafebazaar.", PACKAGE));
+
+    private static final Pattern AMAZON_SCHEME_ID = pattern("[?&](?:p|asin)=([\\w.]++)");
 
     /** These show only apps. Roku's newer pages have a hash in place of the bundle. */
     private static final Pattern ONLY_APPS =
@@ -46,20 +48,6 @@ final class AppStores {
                     + "|play\\.google\\.com/store/apps/|channelstore\\.roku\\.com/(?!(?:[\\w-]++/)?details/\\d++\\b)");
 
     private AppStores() {}
-
-    /** @param mark a label of its hosts with the dot after it, or its scheme */
-    private record Store(String mark, Pattern id) {
-        Store(String mark, String id) {
-            this(mark, pattern(id));
-        }
-
-        boolean has(Address address) {
-            int label = address.name().contains(mark) ? address.name().lastIndexOf(mark) : -1;
-            return label == 0
-                    || (label > 0 && address.name().charAt(label - 1) == '.')
-                    || address.text().startsWith(mark);
-        }
-    }
 
     /** The app whose page in Google Play or the App Store it is, or leads to. */
     static String ofGoogleOrApple(Address address) {
@@ -90,9 +78,14 @@ final class AppStores {
 
     /** The app that it shows in another store, whose site may hold more than apps. */
     static String ofOthers(Address address) {
-        for (Store store : OTHERS) {
-            if (store.has(address)) {
-                return find(store.id(), address.text(), address.restStart());
+        if (address.text().startsWith("amzn:")) {
+            return find(AMAZON_SCHEME_ID, address.text(), address.restStart());
+        }
+        String name = address.name();
+        for (int from = 0, to; address.hasPath() && (to = name.indexOf('.', from) + 1) > 0; from = to) {
+            Pattern id = OTHERS.get(name.substring(from, to));
+            if (id != null) {
+                return find(id, address.text(), address.restStart());
             }
         }
         return "";
@@ -117,6 +110,10 @@ final class AppStores {
             group++;
         }
         return found.group(group);
+    }
+
+    private static Map.Entry<String, Pattern> store(String label, String id) {
+        return Map.entry(label, pattern(id));
     }
 
     private static Pattern pattern(String regex) {
