@@ -44,3 +44,30 @@ A page that hides its bundle is refused in a campaign, stops blocking campaigns 
 The 40 sample requests were sent to twelve broad campaigns in turn, of four formats and with no block, blocked properties or blocked segments. They got 58 bids before and after, and the same reason for each no-bid.
 
 **By the way.** The rehearsal now draws store pages, and that moved `RehearsalTest`'s draws onto an old fault of the template: one request in 400 had a number such as `024`, which is no JSON. The template is mended.
+
+## What that fix broke
+
+**Found by** a second tester, which was a model. Its scripts are `auction_small_regressions.py` and `auction_store_pages_cost.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A block of `amazon.com` missed a bundle that is an Amazon page | The page named only its app | A bundle names its host too, as in b6e10370, and so does a creative's `app_bundle` at a shop |
+| A `storeurl` on a blocked site's subdomain got a bid | No parents were added | One that shows no app is read as a page is |
+| `、` or a space in a page's title hid its app | One URL was split as a list | It is also read whole, in the block lists too |
+| `storeurl: []` stopped campaigns with `blocked_properties` | What is no text raised a doubt | A list's texts are read, and the rest is skipped |
+| An Amazon page in `bapp` blocked Amazon's own ads | Both lists were read as `badv` | In `bapp` a store's page names only its app |
+| A page at APKPure blocked every app there | The store was unknown, so both sides named its site | Five stores that show the package name are now known |
+| 200 Bengali segments got no bid | Unicode's "may compose" was taken for "does", and charged as an international address | The letter before decides, and composing costs 2 units a byte, not 12 |
+| 800 Amazon pages in `bapp` took 6 to 7 ms each time | Only entries of one key were remembered | Up to 8 keys are, in one of four places. What can't be remembered costs 2 more units a byte |
+| Every `storeurl` cost 3 to 8 µs and about 1 KB | It was parsed each time | It is remembered too |
+
+**Tests.** 22 cases of `SpellingsTest` and 5 of `GarbageTest` failed first. A seeded test holds the keys of 50,000 runs of letters and marks against the JDK's normaliser.
+
+**Timing.** On a real bidder, a request with a `storeurl` now takes 17 µs, 300 Roku pages 0.26 ms and 800 Amazon pages 0.46 ms, all with no garbage. That is one run.
+Remembering does nothing for pages that never repeat. With a plain search before each pattern, lists of those at the limit took 1.6 to 2.9 ms in one process, and with a store found by its label 0.8 to 1.4. On b6e10370 they take 0.3 to 0.5.
+The worst that was found, one entry of 4,000 addresses, takes 2.0 ms, against 1.3.
+
+**Rejected.** Charging for each miss would make a request's answer depend on what came before it.
+
+**Cost.** A blocked Amazon page blocks the site, and so again every app whose *bundle* is an Amazon page. One assertion said otherwise, and now uses `storeurl`.
+A page of a store that is still unknown can't be told from `news.example/sports`, so it blocks every app whose `storeurl` is there. A thread remembers three sets of 8,192 addresses where it had one, of up to 4 MB each.

@@ -20,3 +20,10 @@ Any other entry that starts with an apostrophe, a quotation mark or `=` could be
 **Test.** Thirteen cases in `CsvTest` failed first. Its property test of exports already draws apostrophes, quotation marks and `=`.
 
 **Cost.** An older export with a list such as `'gold|silver` is refused, and in `'007|8` it loses the apostrophe. A mark that was stored earlier stays, since it can't be told from an id.
+
+## What a second tester found
+
+It was a model, and its script is `auction_small_regressions.py`. `=""` was stored as a place, because a formula had to hold some text. It is now an empty cell, or no entry.
+`09:00-1100` was taken for an offset, because the pattern for a range wanted a second colon. Both cases of `CsvTest` failed first.
+
+The older export's `'gold|silver` stays refused. Nothing in a file tells it from a list that somebody marked as text, where keeping the apostrophe would block nothing. The refusal says what to write, and the changelog has the step for an upgrade.

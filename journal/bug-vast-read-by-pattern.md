@@ -24,3 +24,15 @@ The patterns also erred the other way. They missed a duration behind a comment o
 **Test.** `VastTest`, in which 11 of 17 cases failed first.
 
 **Cost.** In one rough timing, a VAST of 2.6 KB was indexed in 0.2 ms, where it took 0.3. The worst that was found, one element with 10,000 attributes, takes 30 ms, where it took 9.
+
+## What that fix broke
+
+**Found by** a second tester, which was a model, with `auction_small_regressions.py`. A VAST of 30 s that was declared as 15 bid for a 15 s slot, if it lay in a VMAP's CDATA or behind an unclosed element, attribute or CDATA.
+
+**Cause.** A forgiving parser guesses where a broken part ends, and took the rest for text or for a vendor's own.
+
+**Fix.** The patterns are back, and the parser may overrule them only if the markup is well formed, apart from ampersands, and states a duration or a wrapper of its own. Text outside an `InLine` is searched too, as are extensions outside a VAST.
+
+**Test.** Ten more cases of `VastTest`, which all failed first.
+
+**Cost.** In a VAST that is not well formed, or has a document type, a comment's duration counts again, so it may bid less. The strict parser runs only where the two readings differ.
