@@ -163,7 +163,7 @@ final class RushCases {
                 random -> random.nextLong(1_000L * leastSeconds, 1_000L * mostSeconds + 1));
     }
 
-    private static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {
+    static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {
         market.write(lines);
         List<Watch> watches = lines.stream().map(Watch::new).toList();
         for (int second = 1; second <= size.seconds(); second++) {

@@ -25,6 +25,10 @@ final class Watch {
         bids = line.bids;
     }
 
+    int longestPause() {
+        return longestPause;
+    }
+
     void report(Figures figures) {
         figures.putPercent("furthest ahead, " + line.kind, ahead);
         figures.putPercent("furthest behind, " + line.kind, behind);

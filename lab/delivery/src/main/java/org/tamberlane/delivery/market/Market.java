@@ -102,6 +102,15 @@ public final class Market {
         world.scheduler().after(10_000, leader::start);
     }
 
+    /** Their matches go to the others from now on. */
+    public void loseEveryThirdBidder() {
+        for (int i = 0; i < world.bidders().size(); i += 3) {
+            BidderNode dead = world.bidders().get(i);
+            dead.crash();
+            picks.forEach(candidates -> candidates.removeIf(dead::equals));
+        }
+    }
+
     public long millis() {
         return world.scheduler().millis();
     }

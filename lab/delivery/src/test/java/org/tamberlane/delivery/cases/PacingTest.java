@@ -162,6 +162,35 @@ class PacingTest {
     }
 
     @Test
+    void aSmallCampaignWhoseFirstBidsLoseGoesOnBidding() {
+        Figures figures = Case.RARE_WINS.run(new Case.Size(12, 20, 900, 7));
+        assertThat(named(figures, "matches bid on, $50")).hasSize(4).allMatch(percent -> percent >= 88);
+        assertThat(named(figures, "longest pause in seconds, $50")).hasSize(4).allMatch(pause -> pause <= 60);
+        List<Double> smallest = named(figures, "matches bid on, $10");
+        assertThat(smallest).hasSize(4).allMatch(percent -> percent >= 55);
+        assertThatThrownBy(() -> assertThat(smallest).allMatch(percent -> percent >= 98), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void aSmallCampaignKnowsAfterMidnightThatItsWinsAreRare() {
+        Figures figures = Case.RARE_WINS_AT_MIDNIGHT.run(SIZE);
+        assertThat(named(figures, "matches bid on, $50")).hasSize(4).allMatch(percent -> percent >= 98);
+    }
+
+    @Test
+    void theBidsThatASmallCampaignMayTryStartNoRush() {
+        Figures figures = Case.SMALL_SLOW_WINNERS.run(SIZE);
+        assertThat(named(figures, "furthest ahead")).hasSize(3).allMatch(percent -> percent <= 3);
+    }
+
+    @Test
+    void whatDeadBiddersHadIsNotTakenForSlowWins() {
+        Figures figures = Case.DEAD_STANDING_BIDS.run(new Case.Size(12, 20, 300, 7));
+        assertThat(named(figures, "matches bid on")).hasSize(3).allMatch(percent -> percent >= 98);
+    }
+
+    @Test
     void noticesThatComeInBatchesStartNoRush() {
         Figures figures = Case.BATCHES.run(new Case.Size(12, 20, 1_200, 7));
         assertThat(named(figures, "furthest ahead")).hasSize(4).allMatch(percent -> percent <= 4);

@@ -15,6 +15,7 @@ import org.tamberlane.books.state.Timeline;
  * @param kept held for wins whose price may still rise
  * @param leased granted, and not known to have been bid
  * @param awaiting bid, and neither resolved by a notice nor lapsed
+ * @param open the same, without what dead holders had
  * @param young the part of that which was bid too recently to expect a notice
  * @param used all that was bid
  * @param resolved the part of that which had a win or a final loss
@@ -33,6 +34,7 @@ public record DayMoney(
         long kept,
         long leased,
         long awaiting,
+        long open,
         long young,
         long used,
         long resolved,
@@ -52,6 +54,7 @@ public record DayMoney(
         long unleased = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
         long kept = unleased == 0 ? 0 : Math.min(unleased, book.keptNanoUsd());
         long awaiting = unleased - kept;
+        long open = Math.clamp(awaiting - book.forfeitedNanoUsd(), 0, unwrapped(day.usedNanoUsd()));
         long young = awaiting == 0 ? 0 : book.unresolvedSinceNanoUsd(timeline.ledgerMillis() - YOUNG_MILLIS);
         return new DayMoney(
                 timeline.wallMillis(),
@@ -66,12 +69,13 @@ public record DayMoney(
                 kept,
                 book.leasedNanoUsd(),
                 awaiting,
+                open,
                 Math.clamp(young, 0, awaiting),
                 unwrapped(day.usedNanoUsd()),
                 unwrapped(day.resolvedNanoUsd()),
                 unwrapped(day.lapsedNanoUsd()),
                 day.wins(),
-                AwaitedWins.of(book, timeline, awaiting),
+                AwaitedWins.of(book, timeline, open),
                 book.isWanted() ? book.leastLargeWantNanoUsd() : 0,
                 Math.max(1, book.terms().bidNanoUsd()),
                 timeline.settings().winWindowMillis());

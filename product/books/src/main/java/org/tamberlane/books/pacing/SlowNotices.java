@@ -36,20 +36,24 @@ record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd
         // Where notices are prompt, the open bids have lost. They stand for one hold of the plan, and for a burst.
         double usual = mark.perMilli() * money.holdMillis() + 2 * Throttle.LEAD_SHARE * goal;
         double haste = Math.min(1, FEWEST_HOLDS * money.holdMillis() / planMillis);
-        double open = (double) Math.min(money.awaiting(), money.used());
-        return new SlowNotices(chargedShare, open, usual + goal * haste * haste);
+        return new SlowNotices(chargedShare, (double) money.open(), usual + goal * haste * haste);
     }
 
     /**
      * Little has lapsed in a day's first two holds, so the share would be far too high for a campaign that loses most
-     * of its bids. Each prompt win divides it further meanwhile, unless its wins have often been slow.
+     * of its bids. Each prompt win divides it further meanwhile, unless its wins have often been slow. One that
+     * lost most of its bids the day before need not show that again.
      */
     private static double trust(DayMoney money, PlanMark mark) {
-        if (money.wins() <= PROMPT_WINS_PER_SLOW * money.awaited().slowWins()) {
+        AwaitedWins awaited = money.awaited();
+        long fewestWins = PROMPT_WINS_PER_SLOW * awaited.slowWins();
+        if (awaited.wins() <= fewestWins) {
             return 1;
         }
         double lapsingMillis = Math.max(1, (double) mark.biddingMillisAt(money.wallMillis()) - money.holdMillis());
-        return Math.clamp(money.holdMillis() / lapsingMillis, 1, (double) Math.min(money.wins(), MOST_TRUST));
+        double today = money.wins() > fewestWins ? (double) money.wins() + 1 : 1;
+        double earned = Math.max(today, awaited.earlierNanoUsdPerWin() / (double) money.bid());
+        return Math.clamp(money.holdMillis() / lapsingMillis, 1, Math.min(earned, MOST_TRUST));
     }
 
     /** What the open bids count for against the plan. It is negative while the margin covers them. */

@@ -238,10 +238,7 @@ final class Accounts {
         long first = Timeline.periodOf(stampMillis);
         long sum = 0;
         for (int i = periods.count(account) - 1; i >= 0 && periods.period(account, i) >= first; i--) {
-            long endMillis = (periods.period(account, i) + 1) * Timeline.PERIOD_MILLIS;
-            sum += periods.nanoUsd(account, i)
-                    / Timeline.PERIOD_MILLIS
-                    * Math.min(endMillis - stampMillis, Timeline.PERIOD_MILLIS);
+            sum += OpenPeriods.partSince(stampMillis, periods.period(account, i), periods.nanoUsd(account, i));
         }
         return lease(account).hasEnded() ? 0 : sum;
     }

@@ -66,6 +66,9 @@ public final class CampaignBook extends Page {
 
     private final WinTimes winTimes = new WinTimes();
 
+    final Forfeits ofDeadBidders = new Forfeits();
+    final Forfeits ofDeadBrokers = new Forfeits();
+
     /** Of the days that have moved to the history since write-offs began to count. */
     private long finalLateWriteOffsNanoUsd;
 
@@ -182,7 +185,12 @@ public final class CampaignBook extends Page {
         for (int i = 0; i < accounts.size(); i++) {
             sum += table.unresolvedSinceNanoUsd(accounts.getInt(i), stampMillis);
         }
-        return sum;
+        return Math.max(0, sum - ofDeadBidders.sinceNanoUsd(stampMillis, timeline));
+    }
+
+    /** About how much of the held money only counts as bid, because its holder died. */
+    public long forfeitedNanoUsd() {
+        return ofDeadBidders.sinceNanoUsd(0, timeline) + ofDeadBrokers.sinceNanoUsd(0, timeline);
     }
 
     public WinTimes winTimes() {

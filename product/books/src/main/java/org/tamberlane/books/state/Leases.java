@@ -209,6 +209,11 @@ final class Leases {
             long earlier = timeline.format() >= Format.DATED_FORFEITS ? forfeited : 0;
             periods.use(account, forfeitStampMillis, earlier);
             periods.use(account, stampMillis, used - earlier);
+            if (forfeited > 0) {
+                accounts.book(account)
+                        .ofDeadBidders
+                        .note(earlier > 0 ? forfeitStampMillis : stampMillis, forfeited, timeline);
+            }
             accounts.report(account, used, returned, report.wantedNanoUsd());
         }
         return true;
@@ -223,6 +228,7 @@ final class Leases {
             long rest = accounts.unspentNanoUsd(account);
             long used = restIsUsed ? rest : 0;
             periods.use(account, lease.newestStampMillis, used);
+            accounts.book(account).ofDeadBrokers.note(lease.newestStampMillis, used, timeline);
             accounts.report(account, used, rest - used, accounts.rows.get(account, Accounts.GRANTED));
         }
     }

@@ -13,13 +13,29 @@ public final class WinTimes {
 
     private final SlowWins slow = new SlowWins();
 
+    private long count;
     private long heardMillis;
     private double delayMillis;
     private long slowWinsHeard;
     private boolean hasJudgedSinceWin;
 
+    // Of the latest win's day.
+    private int epochDay;
+    private double nanoUsdPerWin;
+    private double earlierNanoUsdPerWin;
+
     public SlowWins slow() {
         return slow;
+    }
+
+    /** Of this day and earlier ones. */
+    public long count() {
+        return count;
+    }
+
+    /** What was bid for each win on the last day before this one that had any, or zero. */
+    public double earlierNanoUsdPerWin(Day day) {
+        return day.epochDay() == epochDay ? earlierNanoUsdPerWin : nanoUsdPerWin;
     }
 
     /** When wins last told how many bids win, or zero. A slow one does that only when a period is judged. */
@@ -44,7 +60,7 @@ public final class WinTimes {
         judge(book, timeline);
         boolean hasJudged = hasJudgedSinceWin;
         hasJudgedSinceWin = false;
-        slow.countWin();
+        countWin(book.today());
         if (delay <= SLOW_MILLIS) {
             slow.notePromptWin(stampMillis, reservedNanoUsd, timeline);
             hear(delay, 1, now);
@@ -59,6 +75,14 @@ public final class WinTimes {
 
     void noteLoss(long stampMillis, long reservedNanoUsd, Timeline timeline) {
         slow.noteOther(stampMillis, reservedNanoUsd, timeline.ledgerMillis() - stampMillis > SLOW_MILLIS, timeline);
+    }
+
+    private void countWin(Day day) {
+        count++;
+        slow.countWin();
+        earlierNanoUsdPerWin = earlierNanoUsdPerWin(day);
+        epochDay = day.epochDay();
+        nanoUsdPerWin = (double) Math.max(0, day.usedNanoUsd()) / (double) (day.wins() + 1);
     }
 
     private void hear(long delay, double wins, long nowMillis) {
