@@ -265,8 +265,10 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
 | [bug-credit-is-text-in-csv](bug-credit-is-text-in-csv.md) | A credit was text in the spend report's CSV |
 | [bug-cut-sender-waits-at-closed-window](bug-cut-sender-waits-at-closed-window.md) | A client that was cut while its window was closed waited two minutes |
+| [bug-dead-bidder-stops-paced](bug-dead-bidder-stops-paced.md) | One bidder's death stops a paced campaign at every other bidder for five minutes |
 | [bug-disk-from-before-restore](bug-disk-from-before-restore.md) | A disk from before a restore served another win log |
 | [bug-drain-in-outage-strands-money](bug-drain-in-outage-strands-money.md) | A bidder that drained during an outage stranded its money |
+| [bug-early-losses-stop-paced](bug-early-losses-stop-paced.md) | A small `even` campaign whose first bids lose stops bidding for five minutes |
 | [bug-edit-after-outage-changes-yesterday](bug-edit-after-outage-changes-yesterday.md) | An edit that ended an outage across midnight changed yesterday's budget |
 | [bug-edit-in-leap-stops-plan](bug-edit-in-leap-stops-plan.md) | A plan that began while the ledger's clocks were ahead stands still after they are put right |
 | [bug-empty-key-drops-stop](bug-empty-key-drops-stop.md) | With an empty `Idempotency-Key`, a second stop or pause was not made |
