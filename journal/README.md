@@ -261,6 +261,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-blocked-app-gets-bids](bug-blocked-app-gets-bids.md) | A blocked app gets bids when it is named by its store page, or with Apple's `id` prefix |
 | [bug-check-passes-refused-file](bug-check-passes-refused-file.md) | `config check` calls a file valid that the node has refused and can't restart with |
 | [bug-claims-that-cannot-pay](bug-claims-that-cannot-pay.md) | A dead broker's money waited for claims that could not use it |
+| [bug-clock-step-stops-moved-campaign](bug-clock-step-stops-moved-campaign.md) | A clock that is put back by two minutes stops a campaign that has moved west |
 | [bug-console-keeps-lost-edits](bug-console-keeps-lost-edits.md) | An open console went on showing edits that a restore had lost |
 | [bug-console-resume-kept-out](bug-console-resume-kept-out.md) | A stream of price edits kept the console's Resume out |
 | [bug-credit-is-text-in-csv](bug-credit-is-text-in-csv.md) | A credit was text in the spend report's CSV |

@@ -6,6 +6,11 @@ Models found these by reading, or saw them once while they tested something else
 
 - Money came back 43 to 49 s past its window while disks hung. The checker may have missed that outage.
 
+**Dates**
+
+- A second move after a move west of 24 hours or more may limit bids.
+- A move east after a corrected leap may count the false date's spend against the next day too.
+
 **The ledger**
 
 - A node of commit b37adb33 passes over a restore's random number, and its books would then differ from its peers'. Both are at format 6, so nothing stops it. No release is affected.

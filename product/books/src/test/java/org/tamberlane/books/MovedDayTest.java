@@ -119,6 +119,19 @@ class MovedDayTest {
     }
 
     @Test
+    void aClockThatIsPutBackWithinItsDateStillStopsACampaignThatMovedWest() {
+        begin(WEST);
+        spend(4);
+        moveTo(WEST);
+        leapTo("2027-01-05T03:02:00Z");
+        story.wall(now.toString());
+
+        long granted = grant();
+        assertThat(granted).isLessThanOrEqualTo(6);
+        expectToFail(() -> assertThat(granted).isEqualTo(6));
+    }
+
+    @Test
     void aMoveWestJustBeforeMidnightLeavesTheStretchedDayItsMoney() {
         story.put(Story.campaign(10));
         spend(4);
