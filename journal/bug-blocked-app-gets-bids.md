@@ -71,3 +71,5 @@ The worst that was found, one entry of 4,000 addresses, takes 2.0 ms, against 1.
 
 **Cost.** A blocked Amazon page blocks the site, and so again every app whose *bundle* is an Amazon page. One assertion said otherwise, and now uses `storeurl`.
 A page of a store that is still unknown can't be told from `news.example/sports`, so it blocks every app whose `storeurl` is there. A thread remembers three sets of 8,192 addresses where it had one, of up to 4 MB each.
+
+A later tester, also a model, found that a creative named by an APKPure page with `/amp` passed a `bapp` that had the page itself. The package may now be followed by parts that have no dot. The case is in `SpellingsTest`, and failed first.

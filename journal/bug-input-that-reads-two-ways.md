@@ -10,5 +10,13 @@
 
 **Not done.** `09:00-05:00` is still nine o'clock in New York, though it could be nine to five.
 
-**Cost.** `2027-03-01 00:00-05:00` now needs a `T`. Each of a request's names is scanned once more for bytes that are not ASCII, which was not timed. Only a name that composing could change makes garbage.
-Composing a run of marks takes quadratic time, so it counts against the request's effort, and a request with about 5 KB of such names gets no bid.
+**Cost.** `2027-03-01 03:00-05:00` now needs a `T`. Each of a request's names is scanned once more for bytes that are not ASCII, which was not timed. Only a name that composing could change makes garbage.
+Composing a run of marks takes quadratic time, so it counts against the request's effort, and a request with too many such names gets no bid.
+
+## What a later tester found
+
+An independent tester, which was a model, found two faults in these fixes.
+
+- **A request with 400 KB of Cyrillic ids took 17 ms to read,** where 2 are promised (`auction_letters_cost`). Each letter was looked up, and nothing was charged unless it needed composing. Each byte of such a name now costs a unit, so about 50 KB of them get no bid.
+  `SpellingsTest.tooMuchToCheckForComposingGetsNoBid` failed first.
+- **Midnight in New York was refused as a range,** as `00:00-05:00` and `00:00-0500`. b6e10370 took both. Midnight is now always a time, and so is an offset of four digits, which is how programs write one. That takes back the refusal of `09:00-1100`, and its test case. Two cases of `CsvTest` failed first.

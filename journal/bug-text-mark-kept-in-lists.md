@@ -24,6 +24,6 @@ Any other entry that starts with an apostrophe, a quotation mark or `=` could be
 ## What a second tester found
 
 It was a model, and its script is `auction_small_regressions.py`. `=""` was stored as a place, because a formula had to hold some text. It is now an empty cell, or no entry.
-`09:00-1100` was taken for an offset, because the pattern for a range wanted a second colon. Both cases of `CsvTest` failed first.
+`09:00-1100` was taken for an offset, because the pattern for a range wanted a second colon. Both cases of `CsvTest` failed first. We [took that one back](bug-input-that-reads-two-ways.md).
 
 The older export's `'gold|silver` stays refused. Nothing in a file tells it from a list that somebody marked as text, where keeping the apostrophe would block nothing. The refusal says what to write, and the changelog has the step for an upgrade.

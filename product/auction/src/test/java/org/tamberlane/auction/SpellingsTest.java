@@ -50,6 +50,7 @@ class SpellingsTest {
         https://apps.microsoft.com/detail/9WZDNCRFJ3TJ?hl=en                   => 9WZDNCRFJ3TJ
         https://appgallery.huawei.com/#/app/C100170981                         => C100170981
         https://apkpure.com/foo-bar/com.foo.bar                                => com.foo.bar
+        https://apkpure.com/foo.bar/com.foo.bar/amp                            => com.foo.bar
         https://f-droid.org/en/packages/com.foo.bar/                           => com.foo.bar
         https://www.vizio.com/smart-tv-apps?appName=foo&appId=vizio.foo        => vizio.foo
         """)
@@ -81,6 +82,9 @@ class SpellingsTest {
         assertThat(market.bids(BANNER_IMP, "'site':{'domain':'amazon.com'}")).isFalse();
         assertThat(market.bids(BANNER_IMP, storeUrl("'https://www.amazon.com/dp/B000000001'")))
                 .isTrue();
+        assertThat(market.bids(BANNER_IMP, app("B000000001"))).isTrue();
+        assertThat(market.bids(BANNER_IMP, app("https://www.amazon.com/dp/B000000001")))
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -254,6 +258,15 @@ class SpellingsTest {
         String segment = "{'id':'a" + "\u0301\u0323".repeat(400) + "'},";
         assertThat(Market.withCreative(BANNER)
                         .answer(BANNER_IMP, "'user':{'data':[{'segment':[" + segment.repeat(10) + "{}]}]}"))
+                .isEqualTo("UNREADABLE_RESTRICTION");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"яя", "q\u0301q"})
+    void tooMuchToCheckForComposingGetsNoBid(String fourBytes) {
+        String segment = "{'id':'" + fourBytes.repeat(250) + "'},";
+        assertThat(Market.withCreative(BANNER)
+                        .answer(BANNER_IMP, "'user':{'data':[{'segment':[" + segment.repeat(100) + "{}]}]}"))
                 .isEqualTo("UNREADABLE_RESTRICTION");
     }
 

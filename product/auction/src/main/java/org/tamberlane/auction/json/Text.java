@@ -88,6 +88,15 @@ public final class Text {
         return Math.max(from, length);
     }
 
+    public boolean isAscii() {
+        for (int index = 0; index < length; index += Long.BYTES) {
+            if ((word(index) & Words.HIGH_BITS) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Up to eight bytes from an index within the text, padded with zeros. */
     public long word(int index) {
         return Words.part(bytes, offset + index, Math.min(length - index, Long.BYTES));

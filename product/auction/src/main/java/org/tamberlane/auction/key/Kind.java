@@ -168,8 +168,11 @@ public enum Kind {
         int to = end(value, from);
         if (to == NOT_PLAIN) {
             effort.spendOnParsing(value, MAX_UNTIDY_BYTES);
-        } else if (Composition.mayChange(value, from, to)) {
-            effort.spendOnComposing(to - from);
+        } else if (!value.isAscii()) {
+            effort.spend(Math.min(to - from, MAX_UNTIDY_BYTES)); // Each letter is looked up.
+            if (Composition.mayChange(value, from, to)) {
+                effort.spendOnComposing(to - from);
+            }
         }
     }
 

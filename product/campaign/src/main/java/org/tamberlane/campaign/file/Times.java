@@ -54,8 +54,9 @@ final class Times {
     /** Never taken, but 27/01/15 is as likely to be one of these as to have its day first. */
     private static final List<DateTimeFormatter> SHORT_YEAR_FIRST = List.of(withTime("uu/M/d"), withTime("uu.M.d"));
 
-    /** As in 09:00-11:00. A T, seconds or a space before the dash show that it is an offset. */
-    private static final Pattern LIKE_RANGE = Pattern.compile("(?i)(?<![T:\\d])\\d?\\d:\\d\\d-\\d\\d(?::?\\d\\d)?$");
+    /** As in 09:00-11:00. A T, seconds, a space before the dash, midnight or the form -1100 show that it is an offset. */
+    private static final Pattern LIKE_RANGE =
+            Pattern.compile("(?i)(?<![T:\\d])(?!0?0:00)\\d?\\d:\\d\\d-\\d\\d(?::\\d\\d)?$");
 
     private static final int MOST_SECONDS_WEST = 12 * 3600;
 

@@ -19,9 +19,9 @@ final class AppStores {
     /** The end of such an address, copied with its query. */
     private static final Pattern TAIL = pattern("(?:id)?(\\d{5,}+)[?&]|(\\w++\\.[\\w.]++)&\\w++=");
 
-    /** As the stores of Android's apps end a path with it. */
+    /** As the stores of Android's apps end a path with it, or with a part of its page such as /amp. */
     private static final String PACKAGE =
-            "/([a-z]\\w*+(?:\\.(?!html?\\b|php\\b)\\w++)++)(?=/?(?:$|[?#])|/download|/versions)";
+            "/([a-z]\\w*+(?:\\.(?!html?\\b|php\\b)\\w++)++)(?=(?:/[^.?#]*+)?(?:$|[?#])|/download|/versions)";
 
     /** By a label of the store's hosts with the dot after it. */
     private static final Map<String, Pattern> OTHERS = Map.ofEntries(
