@@ -155,7 +155,6 @@ class HastySendersTest {
         }
     }
 
-    /** The wait stands for the time that the win, and the news of the close, spend on their ways. */
     @Test
     void nginxPassesOnTheWinsOfASenderThatIgnoresTheEndOfItsConnection() throws Exception {
         try (Balancer balancer = Balancer.nginxWithKeepaliveTime(dir, Collections.nCopies(3, sound), 300);
@@ -174,6 +173,7 @@ class HastySendersTest {
         }
     }
 
+    /** The wait stands for the time that the win, and the news of the close, spend on their ways. */
     @Test
     void knownIssueAnNginxReloadDropsAWinOnItsWayOverAnIdleConnection() throws Exception {
         try (Balancer balancer = Balancer.reloadableNginx(dir, Collections.nCopies(3, sound));
