@@ -285,8 +285,10 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-haproxy-drops-closed-first-request](bug-haproxy-drops-closed-first-request.md) | HAProxy dropped a first request whose sender had already closed |
 | [bug-haproxy-failed-reload-ends-balancer](bug-haproxy-failed-reload-ends-balancer.md) | A reload of HAProxy that can't bind a port ends the running balancer |
 | [bug-haproxy-failed-sf-drops-wins](bug-haproxy-failed-sf-drops-wins.md) | A reload by `-sf` that can't bind a port drops 2 s of wins |
+| [bug-haproxy-half-close-cuts-answers](bug-haproxy-half-close-cuts-answers.md) | HAProxy serves only the first pipelined request of a client that half-closes |
 | [bug-haproxy-misses-pause-of-split-request](bug-haproxy-misses-pause-of-split-request.md) | A request that began in a pause of HAProxy and ended after it could get a late bid |
 | [bug-haproxy-pause-ages-idle-connections](bug-haproxy-pause-ages-idle-connections.md) | After a pause of HAProxy, each idle connection's next request gets no bid, however much later |
+| [bug-haproxy-reload-drops-distant-wins](bug-haproxy-reload-drops-distant-wins.md) | A reload of HAProxy drops the pipelined wins that are on their way |
 | [bug-haproxy-reload-drops-waiting-senders](bug-haproxy-reload-drops-waiting-senders.md) | An HAProxy reload drops the pipelined wins of senders that are still there |
 | [bug-haproxy-reload-refuses-bids](bug-haproxy-reload-refuses-bids.md) | Each reload of HAProxy gave 0.2 s of no-bids on new connections |
 | [bug-healed-region-stops-paced](bug-healed-region-stops-paced.md) | When a cut-off region comes back, paced campaigns stop bidding everywhere for minutes |

@@ -371,6 +371,20 @@ core.register_converters("send_again", function(target)
     return target
 end)
 
+-- Sends on the notices that were read together with a connection's first request.
+-- This is no converter, as one would get the bytes only up to the first zero.
+core.register_fetches("send_rest", function(txn)
+    local start = txn:get_var("txn.start")
+    local _, first_ends = start:find(" HTTP/1.", 1, true)
+    -- A bid's deadline has been checked by now, so a lone request is not read line by line.
+    if first_ends and start:find(" HTTP/1.", first_ends, true) then
+        local relay = Relay:new()
+        relay:read_lines(start:sub(first_ends), relay.note_request)
+        relay:leave_to_couriers()
+    end
+    return ""
+end)
+
 core.register_filter("relay", Relay, function(class)
     return class
 end)

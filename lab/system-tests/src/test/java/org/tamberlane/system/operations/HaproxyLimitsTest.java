@@ -222,6 +222,80 @@ class HaproxyLimitsTest {
         }
     }
 
+    /** Neither connection is relayed. A compressed body may hold any byte. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void winsThatCameWithAFirstRequestArriveThoughTheirSenderHalfCloses(boolean isCrowded) throws Exception {
+        try (Balancer balancer = start("")) {
+            connect(balancer, isCrowded ? MAXCONN / 2 : 1);
+            Thread.sleep(200); // For it to accept them all.
+            String first = isCrowded ? win("slow") : bidRequest("slow").replace("{}", "\0\0");
+            sendAndHalfClose(senders.getFirst(), first + win("next") + win("last"));
+            TestCluster.await(
+                    "both wins", Duration.ofSeconds(20), () -> standIn.wins.containsAll(List.of("next", "last")));
+        }
+    }
+
+    @Test
+    void knownIssueAHalfCloseBeforeTheFirstAnswerCostsTheOthersAndLaterWins() throws Exception {
+        try (Balancer balancer = start("");
+                Socket sender = balancer.connect()) {
+            var secondAnswer = new StringBuilder();
+            try {
+                sendAndHalfClose(sender, bidRequest("slow"), win("later"));
+                head(sender);
+                secondAnswer.append(head(sender));
+            } catch (IOException _) {
+                // A reset is no answer either.
+            }
+            Thread.sleep(500); // For a courier to wake.
+            // On a busy machine, the half-close may follow the answer, or both requests may be read at once.
+            if (secondAnswer.isEmpty()) {
+                expectToFail(() -> assertThat(secondAnswer).isNotEmpty());
+            }
+            List<String> arrived = List.copyOf(standIn.wins);
+            if (!arrived.contains("later")) {
+                expectToFail(() -> assertThat(arrived).contains("later"));
+            }
+        }
+    }
+
+    /** The sender stands for a distant one, which has yet to hear that its connection has ended. */
+    @Test
+    void knownIssueAStoppingOneDropsWinsThatCrossItsLastAnswer() throws Exception {
+        try (Balancer balancer = start("");
+                Socket sender = balancer.connect()) {
+            sender.setTcpNoDelay(true);
+            List<String> sent = new ArrayList<>();
+            try {
+                send(sender, win("opening"));
+                head(sender);
+                balancer.stopSoftly();
+                for (int i = 0; i < 10; i++) {
+                    send(sender, win(i));
+                    sent.add(Integer.toString(i));
+                    Thread.sleep(10);
+                }
+            } catch (IOException _) {
+                // Only wins that were sent with no error count.
+            }
+            Thread.sleep(1_000); // For the couriers.
+            List<String> arrived = List.copyOf(standIn.wins);
+            if (!arrived.containsAll(sent)) {
+                expectToFail(() -> assertThat(arrived).containsAll(sent));
+            }
+        }
+    }
+
+    private static void sendAndHalfClose(Socket sender, String... writes) throws Exception {
+        sender.setTcpNoDelay(true);
+        for (String write : writes) {
+            send(sender, write);
+            Thread.sleep(100); // For HAProxy to read it.
+        }
+        sender.shutdownOutput();
+    }
+
     /** Its one thread accepts in order, so an answer on a later connection shows that it has the earlier ones. */
     private static void awaitAccepted(Balancer balancer) throws IOException {
         try (Socket later = balancer.connect()) {
