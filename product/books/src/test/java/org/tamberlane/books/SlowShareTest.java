@@ -56,19 +56,29 @@ class SlowShareTest {
 
     @Test
     void aBurstOfLateWinsIsJudgedWithoutAnotherWin() {
-        assertThat(shareAfterLateWins(10)).isLessThan(0.5);
+        assertThat(shareAfterLateWins(10, true)).isLessThan(0.5);
     }
 
     @Test
     void twoLateWinsAmongTheFirstStillMakeEveryBidCountAsWon() {
-        double share = shareAfterLateWins(2);
+        double share = shareAfterLateWins(2, true);
         expectToFail(() -> assertThat(share).isLessThan(0.5));
     }
 
-    /** Ten seconds after the only wins of 100 s of bids have come at once. They were of the first bids. */
-    private static double shareAfterLateWins(int wins) {
+    @Test
+    void aBurstWithNoPromptWinBeforeItMayBeTheFirstOfManyBatches() {
+        assertThat(shareAfterLateWins(10, false)).isEqualTo(1);
+    }
+
+    /** Ten seconds after the only late wins of 100 s of bids have come at once. They were of the first bids. */
+    private static double shareAfterLateWins(int wins, boolean afterPromptWin) {
         var story = new Story(10_000);
         Story.Holder holder = story.holder().want(10_000);
+        if (afterPromptWin) {
+            Bid prompt = holder.bid();
+            holder.renew();
+            story.win(prompt, 1);
+        }
         Queue<Bid> late = new ArrayDeque<>();
         for (int second = 0; second < 100; second++) {
             for (int each = 0; each < 10; each++) {

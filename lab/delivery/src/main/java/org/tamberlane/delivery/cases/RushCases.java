@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.delivery.market.Line;
@@ -180,6 +181,15 @@ final class RushCases {
 
     /** Campaigns that have most of their budgets left at the end of the day meet a rush in the first 2 s of the next. */
     static void midnight(Case.Size size, Figures figures) {
+        midnight(size, figures, _ -> {});
+    }
+
+    /** The same with notices after a second, of which hardly any is slow by chance. */
+    static void promptMidnight(Case.Size size, Figures figures) {
+        midnight(size, figures, line -> line.meanNoticeMillis = 1_000);
+    }
+
+    private static void midnight(Case.Size size, Figures figures, Consumer<Line> change) {
         var market = new Market(size.bidders(), "2027-03-01T23:53:00Z", size.seed());
         Line idle = winner("idle", 100, 250, 0);
         Line slow = winner("a match a second", 100, 250, 1);
@@ -190,7 +200,9 @@ final class RushCases {
         flight.budgetNanoUsd *= 2;
         flight.totalNanoUsd = 100 * Line.DOLLAR;
         flight.end = Instant.ofEpochMilli(MIDNIGHT).plusSeconds(86_400);
-        market.write(List.of(idle, slow, busy, calmed, flight));
+        List<Line> lines = List.of(idle, slow, busy, calmed, flight);
+        lines.forEach(change);
+        market.write(lines);
         market.run(MIDNIGHT - 60_000 - market.world.wallMillis());
         busy.matchesPerSecond = 1_000;
         calmed.matchesPerSecond = 1_000;

@@ -25,6 +25,10 @@ final class Watch {
         bids = line.bids;
     }
 
+    double ahead() {
+        return ahead;
+    }
+
     int longestPause() {
         return longestPause;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +186,12 @@ class PacingTest {
     }
 
     @Test
+    void trialBidsAndTheLeadTogetherAreAtMostTwoPercent() {
+        Figures figures = Case.SMALL_SLOW_WINNERS.run(new Case.Size(12, 20, 240, 7));
+        assertThat(named(figures, "furthest ahead")).hasSize(3).allMatch(percent -> percent <= 2);
+    }
+
+    @Test
     void whatDeadBiddersHadIsNotTakenForSlowWins() {
         Figures figures = Case.DEAD_STANDING_BIDS.run(new Case.Size(12, 20, 300, 7));
         assertThat(named(figures, "matches bid on")).hasSize(3).allMatch(percent -> percent >= 98);
@@ -194,6 +201,27 @@ class PacingTest {
     void noticesThatComeInBatchesStartNoRush() {
         Figures figures = Case.BATCHES.run(new Case.Size(12, 20, 1_200, 7));
         assertThat(named(figures, "furthest ahead")).hasSize(4).allMatch(percent -> percent <= 4);
+    }
+
+    @Test
+    void slowWinsThatAlwaysComeInClumpsAreNotTakenForOneBurst() {
+        Figures figures = Case.SLOW_HABITS.run(new Case.Size(12, 20, 240, 7));
+        for (String start : List.of("furthest ahead, new, ", "furthest ahead, turned, ")) {
+            Map.of("20 to 200 s, every 10 s", 3, "0 to 240 s", 5, "a mean of 90 s", 9, "a fifth", 49)
+                    .forEach((habit, most) -> assertThat(named(figures, start + "1 h, " + habit))
+                            .as(start + habit)
+                            .singleElement()
+                            .matches(percent -> percent <= most));
+        }
+        assertThat(figures.byName().remove("furthest ahead, new, 20 h, a tenth prompt, the rest every 120 s, %"))
+                .isLessThan(7);
+        assertThat(named(figures, "furthest ahead, new, 20 h")).hasSize(6).allMatch(percent -> percent <= 2);
+        for (String hidden : List.of("a fifth", "a tenth")) {
+            double ahead = named(figures, "furthest ahead, new, 1 h, " + hidden).getFirst();
+            assertThat(ahead).as(hidden).isLessThan(72);
+            assertThatThrownBy(() -> assertThat(ahead).isLessThan(5), "expected to fail")
+                    .isInstanceOf(AssertionError.class);
+        }
     }
 
     @ParameterizedTest
@@ -232,6 +260,13 @@ class PacingTest {
         Figures figures = Case.MIDNIGHT_RUSH.run(SIZE);
         assertThat(named(figures, "leased before")).hasSize(5).allMatch(percent -> percent <= 1.5);
         assertThat(named(figures, "taken")).hasSize(5).allMatch(percent -> percent > 0.25 && percent <= 1.5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4})
+    void yesterdaysWinsDoNotMakeTodaysLookCheap(int seed) {
+        Figures figures = Case.PROMPT_MIDNIGHT_RUSH.run(new Case.Size(12, 20, 0, seed));
+        assertThat(named(figures, "taken")).hasSize(5).allMatch(percent -> percent <= 1.5);
     }
 
     @Test

@@ -13,7 +13,7 @@ import org.tamberlane.campaign.Campaign;
  * A long run of bids without a win means that all lose now, or that notices have become slow and all may have won.
  *
  * @param wins of this day, and of earlier ones as far as this replica has seen them
- * @param slowWins the slow ones among them, but for bursts that are over
+ * @param slowWins the slow ones among them, but for bursts that showed no habit
  * @param earlierNanoUsdPerWin what was bid for each win on an earlier day, or zero if that is not known
  * @param slowShare the share of its bids that should get a slow win
  * @param slowNanoUsd the open bids' money that should still get one
@@ -33,7 +33,7 @@ public record AwaitedWins(
     private static final double TRIAL_BIDS = 300;
 
     /** They may all have won, so they are at most this share of what the day has left. */
-    private static final double TRIAL_SHARE = 0.02;
+    private static final double TRIAL_SHARE = 0.015;
 
     /** What the plan itself lets out in this time is part of them, so a fast plan gets no more. */
     private static final double TRIAL_MILLIS = 75_000;

@@ -72,7 +72,7 @@ public record DayMoney(
                 open,
                 Math.clamp(young, 0, awaiting),
                 unwrapped(day.usedNanoUsd()),
-                unwrapped(day.resolvedNanoUsd()),
+                Math.max(0, unwrapped(day.resolvedNanoUsd()) - book.winTimes().carriedNanoUsd(day)),
                 unwrapped(day.lapsedNanoUsd()),
                 day.wins(),
                 AwaitedWins.of(book, timeline, open),

@@ -1,6 +1,7 @@
 package org.tamberlane.books.pacing;
 
 import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.books.state.SlowHabit;
 
 /**
  * What a campaign's open bids would cost if their notices were only slow. {@link WinRates} takes a bid as lost after a
@@ -14,8 +15,6 @@ import org.tamberlane.books.command.PlanMark;
 record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd) {
     /** A plan of so few holds can't wait for one to pass. One that is twice as long risks a quarter of its money. */
     private static final double FEWEST_HOLDS = 4;
-
-    private static final int PROMPT_WINS_PER_SLOW = 10;
 
     /** Enough for a campaign that wins one bid in twenty to keep to its plan from the start. */
     private static final int MOST_TRUST = 12;
@@ -46,7 +45,7 @@ record SlowNotices(double chargedShare, double openNanoUsd, double marginNanoUsd
      */
     private static double trust(DayMoney money, PlanMark mark) {
         AwaitedWins awaited = money.awaited();
-        long fewestWins = PROMPT_WINS_PER_SLOW * awaited.slowWins();
+        long fewestWins = SlowHabit.PROMPT_WINS_PER_SLOW * awaited.slowWins();
         if (awaited.wins() <= fewestWins) {
             return 1;
         }

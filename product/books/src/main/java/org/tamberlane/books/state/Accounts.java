@@ -290,7 +290,11 @@ final class Accounts {
     void resolve(int account, int epochDay, long reservedNanoUsd, long chargedNanoUsd) {
         rows.add(account, RESOLVED, reservedNanoUsd);
         sums.rows.add(countedOn(account), Sums.RESOLVED, reservedNanoUsd);
-        rebalance(account, epochDay != rows.getInt(account, EPOCH_DAY), chargedNanoUsd);
+        boolean isOfEarlierDay = epochDay != rows.getInt(account, EPOCH_DAY);
+        if (isOfEarlierDay) {
+            book(account).noteResolved(epochDay, day(account), reservedNanoUsd);
+        }
+        rebalance(account, isOfEarlierDay, chargedNanoUsd);
     }
 
     /** Lets what is unresolved in the closed periods lapse, but for what uncommitted wins claim. */

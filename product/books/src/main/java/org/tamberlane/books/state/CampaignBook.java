@@ -201,6 +201,14 @@ public final class CampaignBook extends Page {
         winTimes.noteWin(this, stampMillis, reservedNanoUsd, timeline);
     }
 
+    /** Takes a notice whose bid is of another day than its account. */
+    void noteResolved(int bidEpochDay, Day ofAccount, long reservedNanoUsd) {
+        int countedEpochDay = countedOn(ofAccount).epochDay();
+        if (countedEpochDay != bidEpochDay) {
+            winTimes.noteCarried(countedEpochDay, reservedNanoUsd);
+        }
+    }
+
     /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */
     public long keptNanoUsd() {
         Day today = today();

@@ -6,8 +6,8 @@ import java.util.TreeMap;
 /**
  * How much of a campaign's bid money gets a slow win, whatever the delays are. A period is judged once it is older
  * than the latest delays. While the oldest bids go on winning those delays grow, so none is judged yet. The later
- * periods are expected to win the same share, or everything until one has been judged. The periods of a {@link WinBurst}
- * are judged as soon as it is over.
+ * periods are expected to win the same share, or everything until one has been judged. The periods of a burst
+ * are judged as soon as it is over, unless it shows a {@link SlowHabit}.
  *
  * <p>Like {@link WinTimes}, it only advises the pacer. Amounts are what the bids reserved, and times are ledger times.
  */
@@ -39,10 +39,9 @@ public final class SlowWins {
 
     private final NavigableMap<Long, Told> toldByPeriod = new TreeMap<>();
     private final NoticeDelays delays = new NoticeDelays();
-    private final WinBurst burst = new WinBurst();
+    private final SlowHabit habit = new SlowHabit();
 
     private long count;
-    private long countInBursts;
     private long latestMillis;
     private double latestNanoUsd;
 
@@ -69,9 +68,9 @@ public final class SlowWins {
         return count;
     }
 
-    /** Without those of bursts that are over, which show no habit. */
+    /** Without those of bursts that are over and showed no habit. */
     public long habitualCount() {
-        return count - countInBursts;
+        return habit.wins();
     }
 
     /** The share of its bid money that gets a slow win, or zero if those are rare or have stopped. */
@@ -110,6 +109,7 @@ public final class SlowWins {
     }
 
     void notePromptWin(long stampMillis, long reservedNanoUsd, Timeline timeline) {
+        habit.notePromptWin(timeline.ledgerMillis());
         noteOther(stampMillis, reservedNanoUsd, false, timeline);
         if (isMeasuring(timeline)) {
             long period = Timeline.periodOf(stampMillis);
@@ -137,7 +137,7 @@ public final class SlowWins {
         delays.note(
                 (double) (timeline.ledgerMillis() - stampMillis), (double) (timeline.ledgerMillis() - latestMillis));
         latestMillis = timeline.ledgerMillis();
-        burst.note(stampMillis, latestMillis);
+        habit.noteSlowWin(stampMillis, latestMillis);
         latestNanoUsd = (double) reservedNanoUsd;
         long period = Timeline.periodOf(stampMillis);
         told(period, timeline).wonNanoUsd += latestNanoUsd;
@@ -150,18 +150,23 @@ public final class SlowWins {
         }
     }
 
-    /** Judges the periods that are old enough by now, if any. Their bids that are still open are taken as lost. */
-    boolean judge(CampaignBook book, Timeline timeline) {
+    /**
+     * Judges the periods that are old enough by now, if any. Their bids that are still open are taken as lost.
+     *
+     * @param atWin whether a win has just come, or only time has passed
+     */
+    boolean judge(CampaignBook book, Timeline timeline, boolean atWin) {
         if (!isMeasuring(timeline)) {
             return false;
         }
         long ageMillis = Math.min(delays.settledMillis(), timeline.settings().winWindowMillis());
         long until = Timeline.periodOf(timeline.ledgerMillis() - ageMillis);
-        long burstWins = burst.takeIfOver(timeline.ledgerMillis());
-        if (burstWins > 0) {
-            countInBursts += burstWins;
+        if (habit.takeExcusedBurst(timeline.ledgerMillis())) {
             unexpectedWins = 0;
-            until = Math.max(until, Timeline.periodOf(burst.newestStampMillis()) + 1);
+            until = Math.max(until, Timeline.periodOf(habit.newestStampMillis()) + 1);
+        } else if (!atWin && !habit.isPrompt(timeline.ledgerMillis())) {
+            // A wait may be only the gap between two batches.
+            return false;
         }
         if (until <= firstAwaitedPeriod) {
             return false;

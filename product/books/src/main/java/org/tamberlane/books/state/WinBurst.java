@@ -2,7 +2,7 @@ package org.tamberlane.books.state;
 
 /**
  * The latest slow wins that came close together. If they then stop at once, they were held back on their way, as in a
- * spool, and their bids have now had all their wins. Times are ledger times.
+ * spool or for a batch. Times are ledger times.
  */
 final class WinBurst {
     private static final long LONGEST_GAP_MILLIS = 2_000;
@@ -20,7 +20,8 @@ final class WinBurst {
     private double gapMillis;
     private long newestStampMillis;
 
-    void note(long stampMillis, long nowMillis) {
+    /** Says whether the win may be the first of a new burst. */
+    boolean note(long stampMillis, long nowMillis) {
         wins = wins < FEWEST_WINS && nowMillis - latestMillis > LONGEST_GAP_MILLIS ? 1 : wins + 1;
         if (wins == 1) {
             gapMillis = 0;
@@ -31,6 +32,7 @@ final class WinBurst {
             newestStampMillis = Math.max(newestStampMillis, stampMillis);
         }
         latestMillis = nowMillis;
+        return wins == 1;
     }
 
     /** Says once how many wins a burst that is over had, and otherwise zero. */

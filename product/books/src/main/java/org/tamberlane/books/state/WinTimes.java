@@ -6,7 +6,7 @@ package org.tamberlane.books.state;
  */
 public final class WinTimes {
     /** Five times as long as a typical notice takes. */
-    private static final long SLOW_MILLIS = 12_500;
+    static final long SLOW_MILLIS = 12_500;
 
     /** The delay is an average of about so many wins. */
     private static final double WINS_REMEMBERED = 64;
@@ -24,6 +24,9 @@ public final class WinTimes {
     private double nanoUsdPerWin;
     private double earlierNanoUsdPerWin;
 
+    private int carriedToEpochDay;
+    private long carriedNanoUsd;
+
     public SlowWins slow() {
         return slow;
     }
@@ -38,6 +41,11 @@ public final class WinTimes {
         return day.epochDay() == epochDay ? earlierNanoUsdPerWin : nanoUsdPerWin;
     }
 
+    /** The part of a day's resolved money that was bid on an earlier day, and so says nothing of its prices. */
+    public long carriedNanoUsd(Day day) {
+        return day.epochDay() == carriedToEpochDay ? carriedNanoUsd : 0;
+    }
+
     /** When wins last told how many bids win, or zero. A slow one does that only when a period is judged. */
     public long heardMillis() {
         return heardMillis;
@@ -50,15 +58,14 @@ public final class WinTimes {
 
     /** Takes note of the time that has passed. That can't wait for a win, as a campaign that is held back gets none. */
     public void judge(CampaignBook book, Timeline timeline) {
-        hasJudgedSinceWin |= slow.judge(book, timeline);
+        hasJudgedSinceWin |= slow.judge(book, timeline, false);
     }
 
     /** Call it before the win resolves its bid. */
     void noteWin(CampaignBook book, long stampMillis, long reservedNanoUsd, Timeline timeline) {
         long now = timeline.ledgerMillis();
         long delay = Math.max(0, now - stampMillis);
-        judge(book, timeline);
-        boolean hasJudged = hasJudgedSinceWin;
+        boolean hasJudged = slow.judge(book, timeline, true) || hasJudgedSinceWin;
         hasJudgedSinceWin = false;
         countWin(book.today());
         if (delay <= SLOW_MILLIS) {
@@ -75,6 +82,12 @@ public final class WinTimes {
 
     void noteLoss(long stampMillis, long reservedNanoUsd, Timeline timeline) {
         slow.noteOther(stampMillis, reservedNanoUsd, timeline.ledgerMillis() - stampMillis > SLOW_MILLIS, timeline);
+    }
+
+    /** Takes a notice that is counted on a later day than its bid's. */
+    void noteCarried(int toEpochDay, long reservedNanoUsd) {
+        carriedNanoUsd = (toEpochDay == carriedToEpochDay ? carriedNanoUsd : 0) + reservedNanoUsd;
+        carriedToEpochDay = toEpochDay;
     }
 
     private void countWin(Day day) {
