@@ -257,6 +257,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-backup-time-of-one-clock](bug-backup-time-of-one-clock.md) | A backup claimed wins that it did not hold |
 | [bug-balancer-fixes-side-effects](bug-balancer-fixes-side-effects.md) | Five bugs that the fixes of 28 and 42 caused |
 | [bug-balancer-reloads-and-stops](bug-balancer-reloads-and-stops.md) | Wins that the balancers lost in reloads, stops and a bidder's death |
+| [bug-batched-slow-wins-rush](bug-batched-slow-wins-rush.md) | An `even` campaign runs 30% ahead when slow wins come in batches |
 | [bug-bids-crowd-out-spools](bug-bids-crowd-out-spools.md) | After an overload, bids came back before the spools had drained |
 | [bug-blocked-app-gets-bids](bug-blocked-app-gets-bids.md) | A blocked app gets bids when it is named by its store page, or with Apple's `id` prefix |
 | [bug-check-passes-refused-file](bug-check-passes-refused-file.md) | `config check` calls a file valid that the node has refused and can't restart with |
@@ -303,6 +304,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-large-spools](bug-large-spools.md) | A large spool stalled near the horizon, was claimed in part, and delayed renewals |
 | [bug-long-catch-up](bug-long-catch-up.md) | A replica that caught up slowly restarted its snapshot, and deposed its leader |
 | [bug-lost-stop-halts-fleet](bug-lost-stop-halts-fleet.md) | A node that died with one exchange's stop halted all bidding |
+| [bug-midnight-wins-look-cheap](bug-midnight-wins-look-cheap.md) | A rush just after midnight takes 2.7% of a paced budget |
 | [bug-mixed-restore-advice-hangs](bug-mixed-restore-advice-hangs.md) | After a restore from mixed backups, the logged advice gave no ledger |
 | [bug-multiplier-strands-budget](bug-multiplier-strands-budget.md) | Impressions with a multiplier stranded the end of a budget, or got no money at all |
 | [bug-nginx-holds-wins-of-endless-sender](bug-nginx-holds-wins-of-endless-sender.md) | nginx held a sender's wins for as long as it kept sending |

@@ -31,7 +31,7 @@ These are the cases `RARE_WINS` and `RARE_WINS_AT_MIDNIGHT`. Budgets of $500 wer
 - The same trial for every plan let ten-minute flights with slow notices run 7% ahead, where they ran 1%.
 - A floor of three young bids for a campaign in doubt halved the longest pauses of $10, but it bid no more in all. It was taken out.
 - Counting earlier days' wins towards trust let a rush just after midnight take up to 2.3%, and `whatIsLeasedAtMidnightFitsTheNewDay` failed.
-  So the bound of `SlowNotices` is what holds that rush. With notices after 1 s and no stray slow wins, `MIDNIGHT_RUSH` took 1.9% on one seed of three, before this fix and after, where M42 allows 1.5%. That was not followed up.
+  So the bound of `SlowNotices` is what holds that rush. With notices after 1 s and no stray slow wins, `MIDNIGHT_RUSH` took 1.9% on one seed of three, before this fix and after, where M42 allows 1.5%. That has [its own entry](bug-midnight-wins-look-cheap.md).
 
 ## Not solved
 
@@ -42,3 +42,8 @@ A campaign whose 2% buy fewer bids than its next win takes still slows to its pl
 
 **Cost.** No format. A day's plan that wins every bid and hears after three minutes runs 2.4% ahead if it buys up to 15,000 bids, and 1.1% with 40,000, where both ran 0.5%. It then pauses until its notices come.
 `money_new_slow_wins_rush` cost $11.97 in one run, which is over its limit and within the README's known issue. It was not run on the code before, but `MOSTLY_LOST` with its timing gives 7 to 9% on seven seeds, the same before and after.
+
+## After a review
+
+The manual allowed a plan of hours about 2% with slow notices, and this fix had raised that to 2.5%. Trial bids are now at most 1.5% of what the day has left, so that with the lead they stay within 2%.
+`trialBidsAndTheLeadTogetherAreAtMostTwoPercent` holds that, and the old cap gave 2.4%. In `RARE_WINS`, $50 now bids on 90.6% of its matches at 1% won, and on 92.5% at 2% won.
