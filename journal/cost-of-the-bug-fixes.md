@@ -1,6 +1,6 @@
 # What the bug fixes cost, as they grew
 
-We timed three commits against b6e10370, each in three alternating runs on an idle machine. [Benchmarks](../docs/benchmarks.md#what-the-fixes-of-020-beta2-cost) has the method and the last comparison. These are the first two.
+We timed four commits against b6e10370, each in three alternating runs on a virtual machine that ran nothing else. [Benchmarks](../docs/benchmarks.md#what-the-fixes-of-020-beta2-cost) has the method and the last comparison. These are the first two.
 
 | | b6e10370 | `2f1db72d` | b6e10370 | `d20ee634` |
 |---|---|---|---|---|
@@ -14,5 +14,20 @@ We timed three commits against b6e10370, each in three alternating runs on an id
 
 The host was busy in the older build's first run both times.
 
-After the first we reported 5% more memory at a bidder. The older build's own runs later reached 358 MB, so that is in doubt. The ledger took more CPU in two comparisons of three.
-Delivery was 86.4%, 87.0% and 83.7% for the same older build, and we did not find out why. Only figures from one comparison can be compared.
+This is the third. Every run passed its audit, and charged each win once.
+
+| | b6e10370 | `a3ce5809` |
+|---|---|---|
+| Answers per CPU-second | 26,212, 25,873, 25,472 | 27,284, 23,987, 28,549 |
+| p50, ms | 3.09, 3.22, 2.94 | 3.06, 3.18, 3.12 |
+| p99, ms | 7.04, 7.39, 6.30 | 7.14, 6.91, 7.55 |
+| A win notice's p99, ms | 420, 426, 424 | 428, 426, 428 |
+| A bidder's memory, MB | 344, 356, 354 | 372, 344, 352 |
+| Delivered | 83.7%, 83.7%, 83.8% | 83.6%, 83.7%, 83.9% |
+| The ledger's cores | 1.15, 1.09, 1.25 | 1.36, 1.25, 1.37 |
+
+The ledger took 10 to 18% more CPU in each of its rounds. A win notice's p99 was 1% longer, which the fourth comparison did not repeat.
+
+After the first we reported 5% more memory at a bidder. The older build's own runs later reached 358 MB, which put that in doubt, but the fourth, of `3ddf62a3`, showed 5 to 8% in each round.
+In `bench-ledger` the ledger took more CPU in three comparisons of four, and most in the last: 14 to 35%. The host was busy then, yet the newer build's quietest run still took more than any of the older's. We did not look for the cause.
+Delivery was 86.4%, 87.0%, 83.7% and 86.5% for the same older build, and we did not find out why. Only figures from one comparison can be compared.
