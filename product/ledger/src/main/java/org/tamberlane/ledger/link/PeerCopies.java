@@ -29,7 +29,6 @@ public final class PeerCopies implements Copies {
     private final Supplier<List<String>> peers;
     private final Call call;
     private final PeerCall.Kind kind;
-    private final Duration patience;
     private final LongSupplier clock;
 
     /** An answer may only be slow to cross, so a later fetch takes up the wait for it, and does not ask again. */
@@ -48,19 +47,13 @@ public final class PeerCopies implements Copies {
     }
 
     public PeerCopies(Peers peers, int shard, PeerCall.Kind kind) {
-        this(
-                peers::connected,
-                (peer, request) -> peers.ask(peer, kind, shard, request),
-                kind,
-                PATIENCE,
-                System::nanoTime);
+        this(peers::connected, (peer, request) -> peers.ask(peer, kind, shard, request), kind, System::nanoTime);
     }
 
-    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, Duration patience, LongSupplier clock) {
+    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, LongSupplier clock) {
         this.peers = peers;
         this.call = call;
         this.kind = kind;
-        this.patience = patience;
         this.clock = clock;
     }
 
@@ -99,7 +92,7 @@ public final class PeerCopies implements Copies {
     private List<Block> fetchFrom(Question question) throws IOException, InterruptedException {
         Asked asked = ask(question);
         try {
-            var answer = new WireReader(Peers.await(question.peer, asked.answer, patience));
+            var answer = new WireReader(Peers.await(question.peer, asked.answer, PATIENCE));
             long from = answer.amount();
             List<Block> blocks = Block.parse(answer.bytes(), from);
             if (!blocks.isEmpty()) {

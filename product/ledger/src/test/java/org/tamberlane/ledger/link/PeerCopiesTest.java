@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.BlockLog;
@@ -21,9 +23,10 @@ import org.tamberlane.ledger.blocks.Segments;
 class PeerCopiesTest {
     private final List<String> connected = new ArrayList<>(List.of("slow"));
     private final List<CompletableFuture<byte[]>> slowAnswers = new ArrayList<>();
+    private final List<Duration> waits = new ArrayList<>();
     private long nowNanos;
     private final PeerCopies copies =
-            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, Duration.ofMillis(10), () -> nowNanos);
+            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, () -> nowNanos);
     private byte[] block;
     private BlockLog source;
 
@@ -60,15 +63,26 @@ class PeerCopiesTest {
         assertThat(slowAnswers).hasSize(2);
     }
 
-    /** A wait that doubled each time would by then be over ten minutes. */
     @Test
-    @Timeout(30)
+    void aPeerThatHangsIsGivenNoLongerWhileAnotherAnswers() throws InterruptedException {
+        connected.add("quick");
+
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(copies.fetch(0)).isPresent();
+        }
+
+        assertThat(waits).hasSize(3).containsOnly(Duration.ofSeconds(10));
+        assertThat(slowAnswers).allMatch(CompletableFuture::isCancelled);
+    }
+
+    @Test
     void aPeerThatHasHungForLongDelaysAnotherNoMoreThanAtFirst() throws InterruptedException {
         fetchInVain(17);
 
         connected.add("quick");
 
         assertThat(copies.fetch(0)).isPresent();
+        assertThat(waits).hasSize(18).containsOnly(Duration.ofSeconds(10));
         assertThat(slowAnswers).allMatch(CompletableFuture::isCancelled);
     }
 
@@ -95,7 +109,6 @@ class PeerCopiesTest {
     private void fetchInVain(int times) throws InterruptedException {
         for (int tries = 0; tries < times; tries++) {
             assertThat(copies.fetch(0)).isEmpty();
-            nowNanos += Duration.ofSeconds(10).toNanos();
         }
     }
 
@@ -103,7 +116,20 @@ class PeerCopiesTest {
         if (peer.equals("quick")) {
             return CompletableFuture.completedFuture(block);
         }
-        slowAnswers.add(new CompletableFuture<>());
+        slowAnswers.add(new SlowAnswer());
         return slowAnswers.getLast();
+    }
+
+    /** A wait for it is noted, and passes on the test's clock. */
+    private final class SlowAnswer extends CompletableFuture<byte[]> {
+        @Override
+        public byte[] get(long timeout, TimeUnit unit)
+                throws InterruptedException, ExecutionException, TimeoutException {
+            if (!isDone()) {
+                waits.add(Duration.ofNanos(unit.toNanos(timeout)));
+                nowNanos += unit.toNanos(timeout);
+            }
+            return super.get(0, unit);
+        }
     }
 }
