@@ -297,6 +297,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-import-on-slow-links-stops-bids](bug-import-on-slow-links-stops-bids.md) | An import over very slow links between ledger nodes stops the shard's bidding |
 | [bug-import-raises-fresh-cuts](bug-import-raises-fresh-cuts.md) | An import made steep raises over fresh cuts |
 | [bug-import-still-guesses](bug-import-still-guesses.md) | An import still dropped rows above the header, and split some ids |
+| [bug-imports-at-once-stop-bids](bug-imports-at-once-stop-bids.md) | Several imports at once over slow links still stop the bidding |
 | [bug-input-that-reads-two-ways](bug-input-that-reads-two-ways.md) | A typed budget, a range of hours and a decomposed name were misread |
 | [bug-jdk-26-cuts-long-answers](bug-jdk-26-cuts-long-answers.md) | On JDK 26, a command's answer would end after 60 s |
 | [bug-json-pieces-block-nothing](bug-json-pieces-block-nothing.md) | A block that a CSV cell gave as JSON without brackets blocked nothing |
@@ -315,6 +316,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-price-cut-dropped](bug-price-cut-dropped.md) | A pause or cut that also lowered the price was dropped |
 | [bug-put-pause-starves](bug-put-pause-starves.md) | Top-ups kept out a PUT that paused the campaign |
 | [bug-record-check-missed-overspends](bug-record-check-missed-overspends.md) | The record's checker seemed to miss an overspend of 15% |
+| [bug-refilled-replacement-exits](bug-refilled-replacement-exits.md) | A node that joined by `ledger replace` exited while it refilled a lost disk |
 | [bug-refusal-after-restore-is-free](bug-refusal-after-restore-is-free.md) | After a restore, a refused win did not count against its budget |
 | [bug-refusals-overcounted](bug-refusals-overcounted.md) | Our own copies of a notice were counted as refusals |
 | [bug-reload-on-stalled-disk](bug-reload-on-stalled-disk.md) | A key that was added while a bidder's disk stalled hung the whole bidder |

@@ -14,7 +14,6 @@ Models found these by reading, or saw them once while they tested something else
 **The ledger**
 
 - A node of commit b37adb33 passes over a restore's random number, and its books would then differ from its peers'. Both are at format 6, so nothing stops it. No release is affected.
-- `LeaderWatch` logs any failure to stand as INFO, also a vote that could not be saved.
 - Brokers remember a wrong signing key for an hour, which may keep out right bidders on fresh disks.
 
 **Input and balancers**

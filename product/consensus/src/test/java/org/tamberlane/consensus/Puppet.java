@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -13,11 +14,13 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -31,9 +34,11 @@ import org.tamberlane.consensus.storage.ShardFolder;
 final class Puppet implements AutoCloseable {
     private final ManagedChannel channel;
     private final RaftRpcRequestProto envelope;
+    private final Map<String, String> addresses;
 
     Puppet(TestCluster cluster, String name, String to) throws IOException {
         channel = cluster.dial(to);
+        addresses = cluster.members;
         envelope = RaftRpcRequestProto.newBuilder()
                 .setRequestorId(RaftPeerId.valueOf(name).toByteString())
                 .setReplyId(RaftPeerId.valueOf(to).toByteString())
@@ -63,8 +68,37 @@ final class Puppet implements AutoCloseable {
                             .setClientId(ClientId.randomId().toByteString())
                             .setLogData(bytes)));
         }
+        return send(request.build());
+    }
+
+    /** An entry that lists the members. It may be of an earlier term than the leader's. */
+    CompletableFuture<AppendEntriesReplyProto> appendMembers(
+            long term, TermIndex previous, long entryTerm, String... names) {
+        var members = RaftConfigurationProto.newBuilder();
+        for (String name : names) {
+            members.addPeers(RaftPeer.newBuilder()
+                    .setId(name)
+                    .setAddress(addresses.get(name))
+                    .build()
+                    .getRaftPeerProto());
+        }
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(envelope)
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1);
+        if (previous != null) {
+            request.setPreviousLog(previous.toProto());
+        }
+        return send(request.addEntries(LogEntryProto.newBuilder()
+                        .setTerm(entryTerm)
+                        .setIndex(previous == null ? 0 : previous.getIndex() + 1)
+                        .setConfigurationEntry(members))
+                .build());
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto request) {
         var reply = new Reply<AppendEntriesReplyProto>();
-        RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request.build());
+        RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request);
         return reply;
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.ALL;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.File;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -440,6 +442,26 @@ class ReplicaTest {
         cluster.commit(10, 4);
         cluster.assertNothingLost();
         assertThat(cluster.log("a").status().members()).containsExactly("a", "b", "c", "d", "f");
+    }
+
+    /** The real leader does not know f, so f gets only the entries that the test sends, and then silence. */
+    @Test
+    void aMemberListFromBeforeAReplicaJoinedDoesNotStopItsRefill() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.assertNothingLost();
+        cluster.addMember("f");
+        cluster.start("f");
+        ReplicatedLog<Integer> log = cluster.log("f");
+        await().atMost(PATIENCE).until(() -> log.stage() == Gate.Stage.CATCHING_UP);
+        cluster.stop(ALL);
+
+        try (var leader = new Puppet(cluster, "b", "f")) {
+            assertThat(leader.appendMembers(100, null, 1, ALL)).succeedsWithin(PATIENCE);
+            assertThat(log.members()).containsExactly(ALL);
+            expectToFail(() -> assertThatThrownBy(() -> await().atMost(PATIENCE).until(() -> !log.isAlive()))
+                    .isInstanceOf(ConditionTimeoutException.class));
+        }
     }
 
     @Test
