@@ -9,6 +9,8 @@
 **Fix.** The [fix for text marks](bug-text-mark-kept-in-lists.md) already refused both of the script's cells, for their quotation marks. It left an object with one field, a list after a bar or an invisible character, and the lists that allow quotes.
 Now an entry that starts like a JSON object or list is refused, and an export writes such a list as JSON. `{0A-1B}` and `[Q3] Cars` stay text.
 
-**Test.** `CsvTest.aPieceOfJsonIsNoEntry`, whose six cases failed first.
+A later tester found that `{123,456}` and `(1,2)` were still cut into broken ids, so an entry that opens a bracket and does not close it is refused too.
+
+**Test.** `CsvTest.aPieceOfJsonIsNoEntry`, whose eight cases failed first.
 
 **Cost.** An id such as `[7]` needs a JSON list.

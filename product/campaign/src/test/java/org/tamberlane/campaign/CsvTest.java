@@ -230,7 +230,17 @@ class CsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"id\":\"7\"}", "{ 'id': 7 }", "{id: 7}", "8|[\"7\"]", "\u200b[\"7\"]", "8|[7]"})
+    @ValueSource(
+            strings = {
+                "{\"id\":\"7\"}",
+                "{ 'id': 7 }",
+                "{id: 7}",
+                "8|[\"7\"]",
+                "\u200b[\"7\"]",
+                "8|[7]",
+                "{123,456}",
+                "(1, 2)"
+            })
     void aPieceOfJsonIsNoEntry(String cell) {
         for (String list : List.of("blocked_segments", "blocked_properties", "cities")) {
             assertThatExceptionOfType(InvalidFieldException.class)

@@ -24,9 +24,10 @@ final class Lists {
     private static final Pattern FORMATTED = Pattern.compile(
             "[%1$s]*+(?:%2$s(?:[.,]0{1,2})?|\\d{1,18}\\.0{1,2})[%1$s]*+".formatted(PADDING, grouped("[.'’\\h]")));
 
-    /** The start of an object, or of a list of texts, numbers or objects. */
-    private static final Pattern JSON_PIECE = Pattern.compile(
-            "[%1$s]*+(?:\\{\\s*+(?:[\"'“]|\\w++\\s*+:)|\\[\\s*+(?:[\"'“{]|\\d++\\s*+]?$))".formatted(PADDING));
+    /** The start of an object, or of a list of texts, numbers or objects, or a bracket that a separator has cut from its end. */
+    private static final Pattern JSON_PIECE =
+            Pattern.compile("[%1$s]*+(?:\\{\\s*+(?:[\"'“]|\\w++\\s*+:)|\\[\\s*+(?:[\"'“{]|\\d++\\s*+]?$)|[{(][^})]*+$)"
+                    .formatted(PADDING));
 
     private Lists() {}
 
