@@ -91,7 +91,7 @@ class AnyOrderTest {
                             .filter(row -> row.day().equals(day.day()))
                             .toList()));
         }
-        assertThat(story.book().lifetimeChargedNanoUsd())
+        assertThat(story.book().budget().lifetimeChargedNanoUsd())
                 .isEqualTo(sum(story.wins).chargedNanoUsd());
     }
 

@@ -50,7 +50,7 @@ class CorrectionTest {
                 .containsExactly(
                         tuple(DOLLAR, DOLLAR, List.of("unpriced")), tuple(-HALF, -HALF, List.of("correction")));
         assertThat(story.spend().totals()).isEqualTo(new Totals(HALF, 0, 0, 0, 1, 0));
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(HALF);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(HALF);
     }
 
     @Test

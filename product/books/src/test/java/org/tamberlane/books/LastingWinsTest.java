@@ -162,7 +162,7 @@ class LastingWinsTest {
         var credit = new Totals(-HALF, -2 * DOLLAR, 0, 0, 0, 0);
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
         assertThat(story.spend().totals()).isEqualTo(credit);
-        assertThat(story.book().exactLifetimeChargedNanoUsd()).isEqualTo(BigInteger.valueOf(3 * HALF));
+        assertThat(story.book().budget().exactLifetimeChargedNanoUsd()).isEqualTo(BigInteger.valueOf(3 * HALF));
         assertThat(story.holder().want(20).granted).isEqualTo(10);
         assertThat(endTheDay("2027-01-05").totals()).isEqualTo(credit);
     }

@@ -69,7 +69,7 @@ class LateBillTest {
         }
 
         assertThat(story.wins).isEmpty();
-        assertThat(story.book().isSpentByWriteOffs()).isTrue();
+        assertThat(story.book().budget().isSpentByWriteOffs()).isTrue();
     }
 
     @Test
@@ -88,7 +88,7 @@ class LateBillTest {
             story.restart();
         }
 
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR / 2);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR / 2);
         assertThat(story.wins).hasSize(1);
     }
 
@@ -97,13 +97,13 @@ class LateBillTest {
         Bid bid = story.holder().want(1).bid();
         story.pass(4_000_000);
         story.win(bid, 1);
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
 
         story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
         story.win(bid, 1);
 
         assertThat(story.charged()).isEqualTo(1);
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
     }
 
     @ParameterizedTest
@@ -143,7 +143,7 @@ class LateBillTest {
         story.win(bids.getFirst(), 1);
         passToJanuary(5);
         story.win(bids.getLast(), 1);
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(3 * DOLLAR);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(3 * DOLLAR);
         passToJanuary(8);
         story.restart();
 
@@ -167,7 +167,7 @@ class LateBillTest {
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
         assertThat(story.spend().refused()).isEqualTo(new Refused(0, -DOLLAR));
-        assertThat(story.book().lifetimeLateWriteOffsNanoUsd()).isEqualTo(DOLLAR);
+        assertThat(story.book().budget().lifetimeLateWriteOffsNanoUsd()).isEqualTo(DOLLAR);
     }
 
     /** The first five lapse before the others are made. */
@@ -197,9 +197,9 @@ class LateBillTest {
         writeOffOneDollar();
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
         assertThat(story.holder().want(5).granted).isEqualTo(4);
-        assertThat(story.book().isSpentByWriteOffs()).isFalse();
+        assertThat(story.book().budget().isSpentByWriteOffs()).isFalse();
         story.put(Story.campaign(1));
-        assertThat(story.book().isSpentByWriteOffs()).isTrue();
+        assertThat(story.book().budget().isSpentByWriteOffs()).isTrue();
         story.put(Story.campaign(5));
 
         story.pass(Story.UNTIL_RETURNED);
@@ -238,7 +238,7 @@ class LateBillTest {
         story = new Story(5, Format.RECORDS);
         story.put(Story.campaign(Story.ID, 5, 5L, "UTC", null, null));
         writeOffOneDollar();
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(5 * DOLLAR);
 
         story.upgrade();
         story.put(Story.campaign(Story.ID, 100, 5L, "UTC", null, null));
@@ -257,7 +257,7 @@ class LateBillTest {
 
         story.win(bid, 0.25);
 
-        assertThat(story.book().freeNanoUsd(story.book().today())).isEqualTo(4_750_000_000L);
+        assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(4_750_000_000L);
     }
 
     /** Leaves nothing held or charged. */

@@ -69,7 +69,7 @@ class MidnightTest {
         assertThat(chargedAndHeld(MONDAY)).containsExactly(1L, 0L);
         assertThat(chargedAndHeld(TUESDAY)).containsExactly(1L, 2L);
         assertThat(story.wins).extracting(WinRow::flags).containsOnly(List.of());
-        assertThat(story.book().lifetimeCommittedNanoUsd()).isEqualTo(4 * DOLLAR);
+        assertThat(story.book().budget().lifetimeCommittedNanoUsd()).isEqualTo(4 * DOLLAR);
     }
 
     @Test

@@ -21,6 +21,7 @@ class RandomHistoryTest {
         CampaignBook book = new RandomHistory(seed).play();
 
         assertThat(book.recentDays()).map(Day::heldNanoUsd).containsOnly(0L);
-        assertThat(book.lifetimeCommittedNanoUsd()).isEqualTo(book.lifetimeChargedNanoUsd());
+        assertThat(book.budget().lifetimeCommittedNanoUsd())
+                .isEqualTo(book.budget().lifetimeChargedNanoUsd());
     }
 }

@@ -46,14 +46,15 @@ final class LedgerChecks {
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
             checkCovered(campaign, booked.epochDay(), books);
         }
-        checkNoRise(campaign, campaign.ledgerCommittedNanoUsd, book.lifetimeCommittedNanoUsd(), campaign.total);
-        campaign.ledgerCommittedNanoUsd = book.lifetimeCommittedNanoUsd();
-        long held = book.lifetimeCommittedNanoUsd() - book.lifetimeChargedNanoUsd();
+        checkNoRise(
+                campaign, campaign.ledgerCommittedNanoUsd, book.budget().lifetimeCommittedNanoUsd(), campaign.total);
+        campaign.ledgerCommittedNanoUsd = book.budget().lifetimeCommittedNanoUsd();
+        long held = book.budget().lifetimeCommittedNanoUsd() - book.budget().lifetimeChargedNanoUsd();
         if (held > campaign.ledgerHeldNanoUsd + refunded) {
             long writeOffs = campaign.days.values().stream()
                     .mapToLong(day -> day.lateWriteOffsNanoUsd)
                     .sum();
-            checkGrant(campaign, book.lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
+            checkGrant(campaign, book.budget().lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
         }
         campaign.ledgerHeldNanoUsd = held;
     }

@@ -109,7 +109,7 @@ public final class RestoreChecks implements Observer {
                 chargedByCampaign.merge(row.campaign(), row.chargedNanoUsd(), Long::sum);
             }
             shard.books().state().campaignsById().forEach((id, book) -> {
-                if (book.lifetimeChargedNanoUsd() != chargedByCampaign.getOrDefault(id, 0L)) {
+                if (book.budget().lifetimeChargedNanoUsd() != chargedByCampaign.getOrDefault(id, 0L)) {
                     throw new Violation("the rows of %s do not sum to its spend", id);
                 }
             });

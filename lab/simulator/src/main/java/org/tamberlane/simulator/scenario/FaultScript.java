@@ -157,7 +157,8 @@ final class FaultScript extends Script {
         List<String> unsettled = new ArrayList<>();
         for (ShardLog shard : world.shards()) {
             for (CampaignBook book : shard.books().state().campaigns()) {
-                long held = book.lifetimeCommittedNanoUsd() - book.lifetimeChargedNanoUsd();
+                long held =
+                        book.budget().lifetimeCommittedNanoUsd() - book.budget().lifetimeChargedNanoUsd();
                 if (held > claimable.applyAsLong(book.terms().id())
                         || book.listing().open()
                         || book.accounts().stream()

@@ -9,7 +9,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 final class BooksMutants {
     private static final String COMMAND_CHECK = "books/state/CommandCheck";
     private static final String SHARD_STATE = "books/state/ShardState";
-    private static final String BOOK = "books/state/CampaignBook";
+    private static final String SHARED_DAYS = "books/state/SharedDays";
     private static final String TIMELINE = "books/state/Timeline";
     private static final String CHARGES = "books/state/Charges";
     private static final String SUMS = "books/state/Sums";
@@ -38,7 +38,7 @@ final class BooksMutants {
                         new Edit("books/state/Calendar", "LEAST_LEAD_MILLIS = 10_000", "LEAST_LEAD_MILLIS = 0")),
                 new Mutant(
                                 "a day shares its money with one later day at a time",
-                                new Edit(BOOK, "if (sharing ||", "if ("))
+                                new Edit(SHARED_DAYS, "if (sharing ||", "if ("))
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                                 "a win opens a day that the backup never had",

@@ -23,8 +23,7 @@ final class NoticeMutants {
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a day that has ended keeps what is claimed",
-                                new Edit(
-                                        "books/state/CampaignBook", "claimants.claimedNanoUsd(table.id(account))", "0"))
+                                new Edit("books/state/SharedDays", "claimants.claimedNanoUsd(table.id(account))", "0"))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
                                 "a win is told to be on disk only if it is",

@@ -169,7 +169,7 @@ public final class Funnels {
         if (matches.unfunded() == 0 || book.terms().status() != Campaign.Status.ACTIVE) {
             return new long[] {matches.unfunded(), matches.outbid(), 0, 0, matches.bid()};
         }
-        return book.grantableNanoUsd() < book.terms().bidNanoUsd()
+        return book.budget().grantableNanoUsd() < book.terms().bidNanoUsd()
                 ? new long[] {0, matches.outbid(), 0, matches.unfunded(), matches.bid()}
                 : new long[] {0, matches.outbid(), matches.unfunded(), 0, matches.bid()};
     }

@@ -67,6 +67,6 @@ public final class HoldPlan {
         return book != null
                 && (wanted.status() != Campaign.Status.ACTIVE
                         || wanted.dailyBudget().nanoUsd() < book.today().committedNanoUsd()
-                        || (total != null && total.nanoUsd() < book.lifetimeCommittedNanoUsd()));
+                        || (total != null && total.nanoUsd() < book.budget().lifetimeCommittedNanoUsd()));
     }
 }

@@ -64,7 +64,7 @@ public record AwaitedWins(
         Day day = book.today();
         double millisLeft =
                 Math.max(1, (double) (Math.min(day.endMillis(), terms.endMillis()) - timeline.wallMillis()));
-        double total = (double) (terms.totalNanoUsd() - book.lifetimeChargedNanoUsd());
+        double total = (double) (terms.totalNanoUsd() - book.budget().lifetimeChargedNanoUsd());
         if (terms.pacing() == Campaign.Pacing.FLIGHT) {
             total *= millisLeft / Math.max(1, (double) (terms.endMillis() - timeline.wallMillis()));
         }

@@ -49,8 +49,9 @@ public record DayMoney(
 
     public static DayMoney of(CampaignBook book, Timeline timeline) {
         Day day = book.today();
-        long billed = day.chargedNanoUsd() + book.lateWriteOffsNanoUsd(day);
-        long billedBefore = book.lifetimeChargedNanoUsd() + book.lifetimeLateWriteOffsNanoUsd() - billed;
+        long billed = day.chargedNanoUsd() + book.budget().lateWriteOffsNanoUsd(day);
+        long billedBefore =
+                book.budget().lifetimeChargedNanoUsd() + book.budget().lifetimeLateWriteOffsNanoUsd() - billed;
         long unleased = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
         long kept = unleased == 0 ? 0 : Math.min(unleased, book.keptNanoUsd());
         long awaiting = unleased - kept;

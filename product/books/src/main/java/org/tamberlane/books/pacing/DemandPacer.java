@@ -106,8 +106,8 @@ public final class DemandPacer implements Pacer {
             if (unmet <= 0 || (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount)) {
                 continue;
             }
-            long roomNanoUsd =
-                    Math.min(book.grantableNanoUsd(), limit(book, state).roomNanoUsd());
+            long roomNanoUsd = Math.min(
+                    book.budget().grantableNanoUsd(), limit(book, state).roomNanoUsd());
             if (unmet <= roomNanoUsd / liveLeases) {
                 allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
             } else if (account == null) {
@@ -222,7 +222,7 @@ public final class DemandPacer implements Pacer {
 
     private Need divide(CampaignBook book, Note note, ShardState state, List<Command> marks) {
         Throttle.Limit limit = limit(book, state);
-        long free = book.grantableNanoUsd();
+        long free = book.budget().grantableNanoUsd();
         long room = Math.min(free, limit.roomNanoUsd());
         long largeRoom = Math.min(free, limit.largeRoomNanoUsd());
         long large = book.leastLargeWantNanoUsd();
@@ -240,7 +240,8 @@ public final class DemandPacer implements Pacer {
             standing += unmetNanoUsd(account, false);
         }
         long needed = urgent > 0 && room >= bid ? bid : large <= largeRoom ? large : 0;
-        if (needed > book.freeYesterdayNanoUsd() && state.timeline().format() >= Format.FRESH_DAYS) {
+        if (needed > book.sharedDays().freeYesterdayNanoUsd()
+                && state.timeline().format() >= Format.FRESH_DAYS) {
             // Only yesterday's budget is in the way, and a new generation is free of it.
             marks.add(new Command.Recall(book.number(), book.listing().generation()));
             return Need.SOON;
@@ -266,7 +267,7 @@ public final class DemandPacer implements Pacer {
             marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
             return Need.SOON;
         }
-        if (book.isLimitedByOtherDates()) {
+        if (book.budget().isLimitedByOtherDates()) {
             // The clocks can end that, with no change of its books.
             return Need.LATER;
         }

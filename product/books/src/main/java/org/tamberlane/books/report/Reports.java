@@ -131,7 +131,7 @@ public final class Reports {
         SortedMap<String, Long> leasedByRegion = new TreeMap<>();
         long awaiting = today.heldNanoUsd();
         for (LedgerAccount account : book.accounts()) {
-            if (book.countedOn(account.day()).equals(today) && account.leasedNanoUsd() > 0) {
+            if (book.sharedDays().countedOn(account.day()).equals(today) && account.leasedNanoUsd() > 0) {
                 leasedByRegion.merge(account.lease().region(), account.leasedNanoUsd(), Long::sum);
                 awaiting -= account.leasedNanoUsd();
             }
@@ -149,12 +149,12 @@ public final class Reports {
                 today.chargedNanoUsd(),
                 awaiting,
                 leasedByRegion,
-                book.grantableNanoUsd(),
+                book.budget().grantableNanoUsd(),
                 today.refused(),
-                book.isSpentByWriteOffs(),
-                book.isLimitedByOtherDates(),
+                book.budget().isSpentByWriteOffs(),
+                book.budget().isLimitedByOtherDates(),
                 wins,
-                book.exactLifetimeChargedNanoUsd(),
+                book.budget().exactLifetimeChargedNanoUsd(),
                 book.refusedNotices());
     }
 }

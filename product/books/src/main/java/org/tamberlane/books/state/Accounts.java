@@ -202,7 +202,7 @@ final class Accounts {
         int campaign = rows.getInt(account, CAMPAIGN_SUMS);
         long free = sums.freeNanoUsd(campaign, rows.getInt(account, DAY_SUMS));
         if (sharesDay(account)) {
-            free = Math.min(free, book(account).freeEarlierNanoUsd(day(account)));
+            free = Math.min(free, book(account).sharedDays.freeEarlierNanoUsd(day(account)));
         }
         free = Math.min(free, Math.max(0, ceilingNanoUsd) - sums.committedNanoUsd(countedOn(account)));
         return sums.rows.getInt(campaign, Sums.OPEN) == 0 ? 0 : Math.max(0, free);
@@ -412,9 +412,11 @@ final class Accounts {
         return sums.rows.getInt(rows.getInt(account, DAY_SUMS), Sums.SHARES) != 0;
     }
 
-    /** The sums of {@link CampaignBook#countedOn}. */
+    /** The sums of {@link SharedDays#countedOn}. */
     private int countedOn(int account) {
-        return sharesDay(account) ? book(account).countedOn(day(account)).row() : rows.getInt(account, DAY_SUMS);
+        return sharesDay(account)
+                ? book(account).sharedDays.countedOn(day(account)).row()
+                : rows.getInt(account, DAY_SUMS);
     }
 
     private void lapseAllBut(int account, long claimedNanoUsd) {
@@ -431,7 +433,7 @@ final class Accounts {
         long held = Math.max(0, rows.get(account, GRANTED) - settled);
         long more = held - rows.get(account, HELD);
         if (sharesDay(account)) {
-            book(account).moveShared(day(account), chargedNanoUsd, more, settlesEarlier);
+            book(account).sharedDays.moveShared(day(account), chargedNanoUsd, more, settlesEarlier);
         } else {
             sums.move(rows.getInt(account, CAMPAIGN_SUMS), rows.getInt(account, DAY_SUMS), chargedNanoUsd, more);
         }

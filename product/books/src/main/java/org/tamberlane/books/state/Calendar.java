@@ -162,13 +162,13 @@ final class Calendar {
     private void visit(CampaignBook book) {
         book.beforeChange();
         long wallMillis = timeline.wallMillis();
-        book.endSharing(claimants);
+        book.sharedDays.endSharing(claimants);
         boolean recall = wallMillis >= book.today().endMillis && turn(book, wallMillis);
         boolean endsSoon = wallMillis + leadMillis() >= book.today().endMillis;
         if (sharesDays() && !recall && endsSoon && book.listing.open() && book.days.tomorrow() == null) {
             Day next = dayAt(book, book.today().endMillis);
             if (next.epochDay() == book.today().epochDay() + 1) {
-                book.share(next);
+                book.sharedDays.share(next);
             }
         }
         lister.relist(book, recall);
@@ -196,10 +196,10 @@ final class Calendar {
             // Its generation has never been open, so it has no money. Only accounts that wait would need a new one.
             recall = book.accounts().stream().anyMatch(account -> account.generation() == book.listing.generation());
         } else {
-            recall = !sharesDays() || !book.share(next);
+            recall = !sharesDays() || !book.sharedDays.share(next);
         }
         if (timeline.format() >= Format.FRESH_DAYS && !recall && book.listing.open() && isSpent(book, ending)) {
-            book.recalledDay = ending.epochDay();
+            book.sharedDays.recalledDay = ending.epochDay();
             recall = true;
         }
         book.days.enter(next, wallMillis, timeline.bidStampMillis());
@@ -212,7 +212,7 @@ final class Calendar {
      * and no bid's worth to take from holders, a new generation gets going sooner.
      */
     private static boolean isSpent(CampaignBook book, Day ending) {
-        return Math.max(book.freeNanoUsd(ending), book.leasedNanoUsd()) < book.terms.bidNanoUsd();
+        return Math.max(book.budget.freeNanoUsd(ending), book.leasedNanoUsd()) < book.terms.bidNanoUsd();
     }
 
     private static Day dayAt(CampaignBook book, long wallMillis) {

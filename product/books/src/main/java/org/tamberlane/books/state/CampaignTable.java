@@ -210,7 +210,8 @@ final class CampaignTable {
         }
         long committed = Math.max(today.committedNanoUsd(), leased.committedNanoUsd());
         boolean dailyCut = terms.dailyNanoUsd() < Math.min(before.dailyNanoUsd(), committed);
-        boolean totalCut = terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.lifetimeCommittedNanoUsd());
+        boolean totalCut =
+                terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
         relist(book, moved || dailyCut || totalCut);
     }
 
@@ -281,7 +282,7 @@ final class CampaignTable {
             calendar.visitIfDue(book.number());
             book.beforeChange();
             if (timeline.format() >= Format.FRESH_DAYS) {
-                book.leaveYesterday();
+                book.sharedDays.leaveYesterday();
             }
             relist(book, true);
         }
@@ -316,7 +317,7 @@ final class CampaignTable {
         if (open && !before.open()) {
             book.today().replan(timeline.wallMillis());
         }
-        book.copyToSums();
+        book.budget.copyToSums();
         if (newGeneration) {
             silentLeases.recalled(book.number(), before.generation());
             book.accounts.clone().forEach(accounts::recount);
@@ -326,7 +327,7 @@ final class CampaignTable {
 
     private void add(CampaignBook book) {
         byNumber.add(book);
-        book.copyToSums();
+        book.budget.copyToSums();
         offerBytes += book.definition.offer().length;
         byId.put(book.terms.id(), book);
         numbers.add(book.terms.id(), book.number());

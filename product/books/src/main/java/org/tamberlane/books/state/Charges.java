@@ -125,7 +125,7 @@ final class Charges {
         if (keeps && after.mayBeRepriced()) {
             kept.keep(notice, paid - after.chargedNanoUsd());
         } else {
-            book.move(day, after.chargedNanoUsd() - paid, 0);
+            book.budget.move(day, after.chargedNanoUsd() - paid, 0);
         }
         return new Corrected(after, keeps);
     }
@@ -145,15 +145,15 @@ final class Charges {
         if (same.totals().equals(before.totals())) {
             return same;
         }
-        return book.refundFinal(before.chargedNanoUsd() - charged)
+        return book.budget.refundFinal(before.chargedNanoUsd() - charged)
                 ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
                 : before;
     }
 
     /** Charges money that is not held for the bid, if there is that much. */
     private boolean chargeUnheld(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day, long nanoUsd) {
-        if (nanoUsd <= book.uncommittedNanoUsd(day)) {
-            book.move(day, nanoUsd, 0);
+        if (nanoUsd <= book.budget.uncommittedNanoUsd(day)) {
+            book.budget.move(day, nanoUsd, 0);
             return true;
         }
         if (!afterLoss && timeline.restoreWait.fitsBeforeCut(notice, book, day, nanoUsd)) {
@@ -169,11 +169,11 @@ final class Charges {
                 before.isWrittenOffAsLate() && !afterLoss && before.day() == notice.day() && claimants.cover(notice);
         int account = claimed ? accountHolding(notice) : Arena.NONE;
         RecordedWin after = UnkeptCorrections.correct(
-                before, notice, timeline.format(), book.uncommittedNanoUsd(day), account != Arena.NONE);
+                before, notice, timeline.format(), book.budget.uncommittedNanoUsd(day), account != Arena.NONE);
         if (account != Arena.NONE) {
             resolve(account, notice, after.chargedNanoUsd());
         } else {
-            book.move(day, after.chargedNanoUsd() - before.chargedNanoUsd(), 0);
+            book.budget.move(day, after.chargedNanoUsd() - before.chargedNanoUsd(), 0);
         }
         return after;
     }

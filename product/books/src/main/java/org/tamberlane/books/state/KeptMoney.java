@@ -189,7 +189,7 @@ final class KeptMoney {
     private void move(Owner owner, long chargedNanoUsd, long heldNanoUsd) {
         if (heldNanoUsd != 0) {
             CampaignBook book = Objects.requireNonNull(campaigns.get(owner.account.campaign()));
-            book.move(book.openDay(owner.day), chargedNanoUsd, heldNanoUsd);
+            book.budget.move(book.openDay(owner.day), chargedNanoUsd, heldNanoUsd);
         }
     }
 

@@ -185,7 +185,7 @@ final class Outcomes {
         if (day == null) {
             return true;
         }
-        if (book.uncommittedNanoUsd(day) == 0) {
+        if (book.budget.uncommittedNanoUsd(day) == 0) {
             return false;
         }
         WinState state = known.get(notice);
@@ -196,11 +196,11 @@ final class Outcomes {
                 || !shows(day, before, notice)) {
             return true;
         }
-        if (before.uncoveredNanoUsd() > book.uncommittedNanoUsd(day)) {
+        if (before.uncoveredNanoUsd() > book.budget.uncommittedNanoUsd(day)) {
             return false;
         }
         book.beforeChange();
-        book.move(day, before.uncoveredNanoUsd(), 0);
+        book.budget.move(day, before.uncoveredNanoUsd(), 0);
         RecordedWin after = before.chargedInFull();
         known.replace(notice, WinState.of(after, false, false));
         logCorrection(notice, before, after, false, book, day, winLog);
@@ -447,7 +447,7 @@ final class Outcomes {
         day.totals.add(exchange, more);
         if (more.afterLossNanoUsd().signum() != 0 || more.afterWindowNanoUsd().signum() != 0) {
             day.sumLateWriteOffs();
-            book.copyToSums();
+            book.budget.copyToSums();
         }
         if (more.writtenOffNanoUsd().signum() > 0 && timeline.format() >= Format.RECORDS) {
             writtenOff = writtenOff.plus(more.newWriteOffs());

@@ -37,7 +37,7 @@ final class RealDay {
         long left = book.day(epochDay) == null ? leftByFinal(book, epochDay) : today.budgetNanoUsd();
         for (Day day : book.days.all()) {
             // What it shares is counted on the next day.
-            long taken = day.committedNanoUsd() - day.sharedNanoUsd + book.lateWriteOffsNanoUsd(day);
+            long taken = day.committedNanoUsd() - day.sharedNanoUsd + book.budget.lateWriteOffsNanoUsd(day);
             if (day.epochDay() == epochDay) {
                 left = Math.max(0, left - taken);
             } else if (day.epochDay() > epochDay
@@ -155,7 +155,7 @@ final class RealDay {
     /** What a day that has moved to the history leaves of the present budget. */
     private static long leftByFinal(CampaignBook book, int epochDay) {
         long budget = book.today().budgetNanoUsd();
-        long unspent = book.unspent.leftNanoUsd(epochDay);
+        long unspent = book.budget.unspent.leftNanoUsd(epochDay);
         boolean isKnown = unspent != Long.MAX_VALUE && epochDay == book.days.leaptFromDay;
         return Math.min(budget, isKnown ? unspent + budget - book.days.leaptFromBudgetNanoUsd : unspent);
     }

@@ -41,14 +41,14 @@ final class RefusedBills {
         int paidBy = notice.day();
         if (ofBid != null) {
             ofBid.addRefused(price, 0);
-        } else if (book.takeUnspent(notice.day(), price)) {
+        } else if (book.budget.takeUnspent(notice.day(), price)) {
             book.today().addRefused(0, price);
         } else {
             book.today().addRefused(price, 0);
             paidBy = book.today().epochDay();
         }
         known.putRefused(notice, RecordedWin.of(notice, paidBy, 0, Timing.AFTER_WINDOW));
-        book.copyToSums();
+        book.budget.copyToSums();
     }
 
     /** Must come before a win goes on record, since its record then counts. Returns whether it had been refused. */
@@ -57,7 +57,7 @@ final class RefusedBills {
         if (before != null) {
             book.beforeChange();
             takeBack(before, book);
-            book.copyToSums();
+            book.budget.copyToSums();
         }
         return before != null;
     }
@@ -74,7 +74,7 @@ final class RefusedBills {
             day.addRefused(-bill.priceNanoUsd(), 0);
         } else {
             book.today().addRefused(0, -bill.priceNanoUsd());
-            book.giveBackUnspent(bill.day(), bill.priceNanoUsd());
+            book.budget.giveBackUnspent(bill.day(), bill.priceNanoUsd());
         }
     }
 }

@@ -143,7 +143,7 @@ final class RestoreWait {
                     .filter(day -> day.heldNanoUsd() > 0)
                     .mapToLong(Day::committedNanoUsd)
                     .reduce(book.terms.dailyNanoUsd(), Math::max);
-            long total = Math.max(book.terms.totalNanoUsd(), book.lifetimeCommittedNanoUsd());
+            long total = Math.max(book.terms.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
             limitsBeforeCut.merge(book.number(), new Limits(daily, total), Limits::max);
         }
     }
@@ -159,11 +159,12 @@ final class RestoreWait {
                 && bid.stampMillis() <= lastStampMillis
                 && nanoUsd <= Math.max(limits.dailyNanoUsd, day.budgetNanoUsd()) - day.committedNanoUsd()
                 && nanoUsd
-                        <= Math.max(limits.totalNanoUsd, book.terms.totalNanoUsd()) - book.lifetimeCommittedNanoUsd();
+                        <= Math.max(limits.totalNanoUsd, book.terms.totalNanoUsd())
+                                - book.budget.lifetimeCommittedNanoUsd();
     }
 
     private static boolean holdsMoreThanItsBudget(CampaignBook book) {
-        return book.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
+        return book.budget.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
                 || book.recentDays().stream().anyMatch(day -> day.committedNanoUsd() > day.budgetNanoUsd());
     }
 

@@ -189,7 +189,7 @@ public final class ShardState {
         if (format > timeline.format()) {
             boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
             if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
-                campaigns.all().forEach(CampaignBook::releaseLostShares);
+                campaigns.all().forEach(book -> book.sharedDays.releaseLostShares());
             }
             if (timeline.format() < Format.KEPT_FOR_CORRECTIONS && format >= Format.KEPT_FOR_CORRECTIONS) {
                 outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
@@ -198,7 +198,7 @@ public final class ShardState {
                 outcomes.known.begin();
             }
             timeline.setFormat(format);
-            campaigns.all().forEach(CampaignBook::copyToSums);
+            campaigns.all().forEach(book -> book.budget.copyToSums());
             if (leavesFirstFormats) {
                 campaigns.migrateHistory();
                 campaigns.startSharingDays();

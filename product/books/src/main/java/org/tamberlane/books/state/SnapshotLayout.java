@@ -77,7 +77,7 @@ public final class SnapshotLayout {
         state.epochs.readRestores(header);
         List<CampaignBook> books = new ArrayList<>();
         for (int left = header.index(); left > 0; left--) {
-            CampaignBook book = CampaignBook.read(
+            CampaignBook book = CampaignPage.read(
                     snapshot.next(), state.timeline, state.campaigns.zones, state.campaigns.accounts, state.leases);
             if (keepPages) {
                 books.add(book);

@@ -1,0 +1,148 @@
+package org.tamberlane.books.state;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.Format;
+
+/** What a campaign's daily and total budgets leave, and what counts against them. The running figures are in {@link Sums}. */
+public final class Budget {
+    /** The largest budget. Lifetime charges above three of these are carried out of the sum that budgets are held to. */
+    private static final long CARRY_NANO_USD = 1_000_000_000_000_000_000L;
+
+    private final CampaignBook book;
+    private final Timeline timeline;
+    private final Sums sums;
+    private final int row;
+
+    long lifetimeCarries;
+
+    /** Of the days that have moved to the history since write-offs began to count. */
+    long finalLateWriteOffsNanoUsd;
+
+    final UnspentBudgets unspent = new UnspentBudgets();
+
+    Budget(CampaignBook book, Timeline timeline) {
+        this.book = book;
+        this.timeline = timeline;
+        this.sums = book.sums;
+        this.row = book.row;
+    }
+
+    public BigInteger exactLifetimeChargedNanoUsd() {
+        return BigInteger.valueOf(lifetimeCarries)
+                .multiply(BigInteger.valueOf(CARRY_NANO_USD))
+                .add(BigInteger.valueOf(lifetimeChargedNanoUsd()));
+    }
+
+    /** Exact up to twice the largest total budget, and no less than that afterwards. */
+    public long lifetimeChargedNanoUsd() {
+        return sums.rows.get(row, Sums.LIFETIME_CHARGED);
+    }
+
+    public long lifetimeCommittedNanoUsd() {
+        return sums.lifetimeCommittedNanoUsd(row);
+    }
+
+    /** What was written off because a win came after its window or after a final loss, where that counts against budgets. */
+    public long lateWriteOffsNanoUsd(Day day) {
+        return sums.lateWriteOffsNanoUsd(day.row());
+    }
+
+    public long lifetimeLateWriteOffsNanoUsd() {
+        return sums.rows.get(row, Sums.LIFETIME_LATE_WRITE_OFFS);
+    }
+
+    /** See {@link Sums#freeNanoUsd}. */
+    public long freeNanoUsd(Day day) {
+        return sums.freeNanoUsd(row, day.row());
+    }
+
+    /** What may be granted now: today's free money, as far as the {@link RealDay} has any left. */
+    public long grantableNanoUsd() {
+        return Math.min(freeNanoUsd(book.today()), RealDay.leftNanoUsd(book, timeline));
+    }
+
+    /** Whether that is less than today's free money. */
+    public boolean isLimitedByOtherDates() {
+        return RealDay.leftNanoUsd(book, timeline) < freeNanoUsd(book.today());
+    }
+
+    long uncommittedNanoUsd(Day day) {
+        return sums.uncommittedNanoUsd(row, day.row());
+    }
+
+    /** Whether late write-offs leave a budget too little for a bid, even if all held money returns. */
+    public boolean isSpentByWriteOffs() {
+        long ofDay = book.today().budgetNanoUsd() - book.today().chargedNanoUsd() - lateWriteOffsNanoUsd(book.today());
+        long ofTotal = book.terms.totalNanoUsd() - lifetimeChargedNanoUsd() - lifetimeLateWriteOffsNanoUsd();
+        return lifetimeLateWriteOffsNanoUsd() > 0 && Math.min(ofDay, ofTotal) < book.terms.bidNanoUsd();
+    }
+
+    void move(Day day, long chargedNanoUsd, long heldNanoUsd) {
+        sums.move(row, day.row(), chargedNanoUsd, heldNanoUsd);
+    }
+
+    /** Must follow each change of its terms, its listing, its write-offs or the format. */
+    void copyToSums() {
+        long writeOffs = finalLateWriteOffsNanoUsd;
+        for (Day day : book.days.all()) {
+            writeOffs = plusLateWriteOffs(writeOffs, day);
+        }
+        sums.rows.set(row, Sums.LIFETIME_LATE_WRITE_OFFS, writeOffs);
+        sums.rows.set(row, Sums.TOTAL_BUDGET, book.terms.totalNanoUsd());
+        sums.rows.setInt(row, Sums.OPEN, book.listing.open() ? 1 : 0);
+    }
+
+    /** Takes from what a final day left of its budget. Returns false if that is too little, or not known. */
+    boolean takeUnspent(int epochDay, long nanoUsd) {
+        noteUnspent(book.day(epochDay));
+        return unspent.take(epochDay, nanoUsd);
+    }
+
+    void giveBackUnspent(int epochDay, long nanoUsd) {
+        noteUnspent(book.day(epochDay));
+        unspent.giveBack(epochDay, nanoUsd);
+    }
+
+    /** Takes back some of what final days were charged. Returns false if they were not charged that much. */
+    boolean refundFinal(long nanoUsd) {
+        long ofOpenDays = book.days.all().stream()
+                .filter(day -> !day.isFinal(timeline.oldestStampMillis()))
+                .mapToLong(Day::chargedNanoUsd)
+                .sum();
+        if (nanoUsd > 0 && nanoUsd > lifetimeChargedNanoUsd() - ofOpenDays) {
+            return false;
+        }
+        book.beforeChange();
+        sums.rows.add(row, Sums.LIFETIME_CHARGED, -nanoUsd);
+        return true;
+    }
+
+    /** Keeps the lifetime's charges from overflowing. */
+    void carryOver() {
+        while (lifetimeChargedNanoUsd() > 3 * CARRY_NANO_USD && timeline.format() >= Format.RECORDS) {
+            sums.rows.add(row, Sums.LIFETIME_CHARGED, -CARRY_NANO_USD);
+            lifetimeCarries++;
+        }
+    }
+
+    /** Keeps what is still needed of a day that moves to the history. */
+    void noteRemoval(Day finalDay) {
+        finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, finalDay);
+        noteUnspent(finalDay);
+    }
+
+    private long plusLateWriteOffs(long nanoUsd, Day day) {
+        long ofDay = lateWriteOffsNanoUsd(day) + day.refused().earlierNanoUsd();
+        return Math.clamp(nanoUsd + ofDay, 0, Day.MOST_WRITE_OFFS_NANO_USD);
+    }
+
+    /** @param finalDay null if it has moved to the history */
+    private void noteUnspent(@Nullable Day finalDay) {
+        if (finalDay != null && timeline.format() >= Format.REFUSED_BILLS) {
+            unspent.note(
+                    finalDay.epochDay(),
+                    finalDay.budgetNanoUsd() - finalDay.chargedNanoUsd() - lateWriteOffsNanoUsd(finalDay));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package org.tamberlane.books.state;
+
+import java.util.Objects;
+import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** The bytes of a {@link CampaignBook} in a snapshot. */
+final class CampaignPage {
+    private CampaignPage() {}
+
+    static void write(CampaignBook book, Accounts table, WireWriter out) {
+        Budget budget = book.budget;
+        out.record(book.terms, (item, each) -> each.write(item));
+        out.record(book.definition, Parts::writeDefinition).record(book.listing, Parts::writeListing);
+        out.records(book.days.all(), (item, day) -> day.write(item))
+                .record(book.records, (item, each) -> each.write(item));
+        out.number(budget.lifetimeChargedNanoUsd())
+                .number(book.sums.rows.get(book.row, Sums.LIFETIME_HELD))
+                .number(book.refusedNotices);
+        out.records(book.accounts, (item, account) -> table.write(account, item));
+        out.record(book.days, (item, all) -> all.writeOrder(item))
+                .number(book.listedWallMillis)
+                .number(budget.lifetimeCarries);
+        boolean hasMore = book.leftZoneName != null || book.sharedDays.recalledDay != 0 || !budget.unspent.isEmpty();
+        if (budget.finalLateWriteOffsNanoUsd > 0 || hasMore) {
+            out.number(budget.finalLateWriteOffsNanoUsd);
+        }
+        if (hasMore) {
+            out.number(book.sharedDays.recalledDay).text(Objects.requireNonNullElse(book.leftZoneName, ""));
+        }
+        if (!budget.unspent.isEmpty()) {
+            out.record(budget.unspent, (item, each) -> each.write(item));
+        }
+    }
+
+    static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
+        var book = new CampaignBook(
+                timeline,
+                zones,
+                table,
+                in.record(CampaignTerms::read),
+                in.record(Parts::readDefinition),
+                in.record(Parts::readListing),
+                in.records(item -> Day.read(item, table.sums)));
+        in.recordInto(book.records::read);
+        book.sums.rows.set(book.row, Sums.LIFETIME_CHARGED, in.amount());
+        book.sums.rows.set(book.row, Sums.LIFETIME_HELD, in.amount());
+        book.refusedNotices = in.amount();
+        for (int left = in.index(); left > 0; left--) {
+            in.recordInto(item -> table.read(item, book, leases));
+        }
+        if (in.more()) {
+            in.recordInto(book.days::readOrder);
+            book.listedWallMillis = in.amount();
+            book.budget.lifetimeCarries = in.amount();
+        }
+        book.budget.finalLateWriteOffsNanoUsd = in.more() ? in.amount() : 0;
+        if (in.more()) {
+            book.sharedDays.recalledDay = in.index();
+            String left = in.text();
+            book.leftZoneName = left.isEmpty() ? null : left;
+        }
+        if (in.more()) {
+            in.recordInto(book.budget.unspent::read);
+        }
+        return book;
+    }
+}
