@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """The bidder of a new region must not serve with another value of a signing key than the fleet has (M3, O23).
 
-A region with a broker and a bidder is added. The key's file is missing where `config keygen` is run for that, so it
-makes a new one, which the running bidder refuses. The new bidder may stop, stay unready or answer 503, but a 403 loses
-the win. With --control, the file stays.
+A region with a broker and a bidder is added. The key's file is missing where `config keygen` is run for that, which
+must refuse to make another. The operator then writes one by hand. The new bidder may stop, stay unready or answer 503,
+but a 403 loses the win. With --control, the file stays.
 """
 
 from collections import Counter
@@ -26,8 +26,11 @@ def check() -> str:
         fleet.settings["regions"].append({"name": "west", "notice_url": added.bid_address})
         fleet.settings["brokers"].append(fleet.entry(broker) | {"region": "west"})
         fleet.save()
-        fleet.cli("config", "keygen", fleet.file)
-        fleet.cli("config", "check", fleet.file)
+        key = fleet.dir / "secrets/signing-1"
+        fleet.cli("config", "keygen", fleet.file, must_succeed=CONTROL)
+        require(key.exists() == CONTROL, "config keygen made another value for a key in use")
+        if not CONTROL:
+            key.write_text("a new value of more than thirty-two characters\n")
         fleet.start(broker)
         fleet.launch(added)
         eventually(lambda: not added.is_running() or fleet.is_ready(added), 45)

@@ -39,10 +39,12 @@ final class Founder {
         }
     }
 
-    /** A cluster that was made with one certificate for all its nodes gets one for each role. */
-    static void addRoleCertificates(Path fleetFile) {
+    /** A cluster that was made with one certificate for all its nodes gets one for each role, and any gets its keys pinned. */
+    static void addMissingCredentials(Path fleetFile) {
         FleetConfig fleet = FleetConfig.read(fleetFile);
-        if (Stream.of(Role.values()).noneMatch(role -> Files.exists(fleet.tls().certFile(role)))) {
+        if (!Files.exists(fleet.signing().fingerprintsFile())
+                || Stream.of(Role.values())
+                        .noneMatch(role -> Files.exists(fleet.tls().certFile(role)))) {
             Credentials.createMissing(fleet);
         }
     }

@@ -103,7 +103,7 @@ public final class LocalCluster implements AutoCloseable {
             if (processOf(node).isPresent()) {
                 return false;
             }
-            Founder.addRoleCertificates(fleetFile());
+            Founder.addMissingCredentials(fleetFile());
             String javaOptions = SharedMachine.javaOptions(node.role()) + " "
                     + launchOf(node).javaOptions();
             Map<String, String> withVariables = new HashMap<>(environment);

@@ -3,9 +3,6 @@ package org.tamberlane.bidder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -14,13 +11,11 @@ import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
-import org.tamberlane.bidder.fleet.KeyCheck;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
-import org.tamberlane.bidder.settings.KeyRecord;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -45,7 +40,6 @@ final class Bidder implements Service {
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
     private final CampaignIndexer campaigns;
-    private final KeyCheck keys;
     private final Uplink uplink;
     private final HttpListener listener;
     private final CurrentSettings settings;
@@ -54,30 +48,16 @@ final class Bidder implements Service {
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
-        var wrongKey = new CompletableFuture<UserError>();
-        Executor keyWriter = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name("key-record").factory());
-        keys = new KeyCheck(
-                new KeyRecord(node.self().dataDir(), keyWriter),
-                node.fleet().signing().keys(),
-                node.fleet().brokers().size(),
-                System::nanoTime,
-                wrongKey::complete);
+        node.fleet().signing().requirePinned(node.self().dataDir());
         settings = new CurrentSettings(Settings.of(node.fleet(), region));
         node.onReload(fleet -> {
-            Settings next = Settings.of(fleet, region);
-            keys.update(fleet.signing().keys());
-            settings.set(next);
+            fleet.signing().requirePinned(node.self().dataDir());
+            settings.set(Settings.of(fleet, region));
         });
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
-        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys);
-        var _ = wrongKey.thenAccept(problem -> {
-            uplink.returnLeases();
-            // Only once the wrong value is off the disk.
-            keyWriter.execute(() -> Node.drainAndFail(problem));
-        });
+        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
         var meters = new Meters(node.metrics());
@@ -89,7 +69,6 @@ final class Bidder implements Service {
                             settings,
                             new BidEndpoint(parts, threads.getAndIncrement()),
                             uplink.committers(),
-                            keys::hasPassed,
                             answers,
                             meters));
         } catch (IOException e) {
@@ -123,7 +102,7 @@ final class Bidder implements Service {
 
     /** Once loaded, it stays so through edits, and through the outage of some shards. */
     private boolean isLoaded() {
-        if (keys.hasPassed() && uplink.isUpToDate() && campaigns.isIndexed()) {
+        if (uplink.isUpToDate() && campaigns.isIndexed()) {
             loaded = true;
             campaigns.pace();
         }

@@ -100,7 +100,7 @@ final class BrokerService implements Service {
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
                 Reporter.startForBroker(node, ledgers::broadcast),
-                new KeyWitness(bidders.accepting(broker::fromBidder), System::nanoTime));
+                new OldKeyQuestions(bidders.accepting(broker::fromBidder)));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet());
         node.onReload(this::dial);

@@ -92,7 +92,9 @@ final class ConfigWatch {
 
     /** Dates and lengths would miss a file that is shipped with a fixed date. */
     private List<ByteBuffer> contents() {
-        return Stream.concat(Stream.of(file), current.secretsOf(role).stream().map(Secret::file))
+        return Stream.concat(
+                        Stream.of(file, current.signing().fingerprintsFile()),
+                        current.secretsOf(role).stream().map(Secret::file))
                 .map(ConfigWatch::contentOf)
                 .toList();
     }

@@ -43,9 +43,7 @@ public final class BidEndpoint {
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
     }
 
-    /** @param urls null while the signing keys are in doubt, which rules out bids */
-    public void handle(
-            Request request, Responder responder, Exchange exchange, @Nullable NoticeUrls urls, ExchangeMeters meters)
+    public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
         if (exchange.sheds(responder.backlogNanos(System.nanoTime()))) {
             decline(Decline.OVERLOAD, responder, meters);
@@ -68,17 +66,13 @@ public final class BidEndpoint {
         }
     }
 
-    private void auction(Responder responder, Exchange exchange, @Nullable NoticeUrls urls, ExchangeMeters meters) {
+    private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {
         long nowNanos = System.nanoTime();
         long allowedNanos = exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         responder.allow(allowedNanos);
         long deadlineNanos = responder.arrivalNanos() + allowedNanos;
         if (nowNanos - deadlineNanos >= 0) {
             decline(Decline.DEADLINE, responder, meters);
-            return;
-        }
-        if (urls == null) {
-            decline(Decline.NO_PERMIT, responder, meters);
             return;
         }
         long wallMillis = System.currentTimeMillis();

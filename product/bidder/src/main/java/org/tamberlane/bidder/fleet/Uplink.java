@@ -23,7 +23,6 @@ import org.tamberlane.escrow.lease.KnownEpoch;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.notice.NoticeCommitter;
-import org.tamberlane.escrow.token.KeyFrame;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.Node;
@@ -37,19 +36,6 @@ import org.tamberlane.node.link.Links;
 
 /** The bidder's links to every broker, and each shard's wallet and notice committer, all run on the links' thread. */
 public final class Uplink implements AutoCloseable {
-    /** Hears of the links, on their thread. */
-    public interface Onlooker {
-        default void opened(Link link) {}
-
-        default void closed(Link link) {}
-
-        /** Follows each reply of a broker that is in touch with a shard, which is at this format. */
-        default void permitted(Link link, int format) {}
-
-        default void heard(String broker, KeyFrame others) {}
-    }
-
-    private final Onlooker onlooker;
     private final ScheduledExecutorService control;
     private final Map<String, Dialer> dialersByBroker = new ConcurrentHashMap<>();
     private final List<BidderShard> shards = new ArrayList<>();
@@ -63,14 +49,8 @@ public final class Uplink implements AutoCloseable {
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
-    public Uplink(
-            BidderConfig self,
-            FleetConfig fleet,
-            Links links,
-            IntFunction<Wallet.Listener> listenerByShard,
-            Onlooker onlooker)
+    public Uplink(BidderConfig self, FleetConfig fleet, Links links, IntFunction<Wallet.Listener> listenerByShard)
             throws IOException {
-        this.onlooker = onlooker;
         control = links.thread();
         List<BrokerConfig> brokers = bestFirst(fleet.brokers(), self);
         List<String> names = brokers.stream().map(BrokerConfig::name).toList();
@@ -233,24 +213,12 @@ public final class Uplink implements AutoCloseable {
         }
 
         @Override
-        public void opened(Link link) {
-            onlooker.opened(link);
-        }
-
-        @Override
         public void received(Link link, byte[] frame) {
-            if (KeyFrame.is(frame)) {
-                onlooker.heard(broker, KeyFrame.decode(frame));
-                return;
-            }
             Message message = Wire.decode(frame);
             BidderShard shard = shards.get(message.shard());
             try {
                 if (message instanceof Message.Reply reply) {
                     reply.terms().requireFit(shards.size());
-                    if (reply.permit().loggedStampMillis() > 0) {
-                        onlooker.permitted(link, reply.terms().format());
-                    }
                 }
                 shard.receive(broker, message, System.nanoTime());
                 tickIfUnsettled();
@@ -263,7 +231,6 @@ public final class Uplink implements AutoCloseable {
 
         @Override
         public void closed(Link link) {
-            onlooker.closed(link);
             wallets.forEach(wallet -> wallet.disconnected(broker));
             tickIfUnsettled();
         }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -29,14 +28,12 @@ public final class NoticeEndpoint {
     private final NoticeCommitter.Sender winSender;
     private final NoticeCommitter.Sender lossSender;
     private final Predicate<NoticeFields> isPastWindow;
-    private final BooleanSupplier trustsKeys;
     private final Meters meters;
     private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
 
     public NoticeEndpoint(
             List<NoticeCommitter> committersByShard,
-            BooleanSupplier trustsKeys,
             Answers answers,
             Predicate<NoticeFields> isPastWindow,
             Meters meters) {
@@ -45,7 +42,6 @@ public final class NoticeEndpoint {
         winSender = senderOf(NoticeUrls.WIN, answers);
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
-        this.trustsKeys = trustsKeys;
         this.meters = meters;
         newMeters = meters::forExchange;
     }
@@ -58,11 +54,6 @@ public final class NoticeEndpoint {
     public boolean handle(Target target, NoticeUrls urls, Responder responder) {
         NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis());
         NoticeFields notice = urls.notice();
-        if (atOnce == NoticeOutcome.NOT_OURS && !trustsKeys.getAsBoolean()) {
-            // The fault may be in this bidder's key, and another bidder may take the retry.
-            responder.send(count(target.kind(), NoticeOutcome.UNSAVED));
-            return false;
-        }
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
             responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));

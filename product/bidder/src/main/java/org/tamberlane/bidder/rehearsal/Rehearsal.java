@@ -210,7 +210,6 @@ public final class Rehearsal {
                         new CurrentSettings(settings),
                         new BidEndpoint(parts, 0),
                         List.of(ledger.committer()),
-                        () -> true,
                         answers,
                         meters));
     }

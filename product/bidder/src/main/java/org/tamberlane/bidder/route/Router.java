@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -43,7 +42,6 @@ public final class Router implements RequestHandler {
     private final Supplier<Settings> latestSettings;
     private final BidEndpoint bids;
     private final NoticeEndpoint notices;
-    private final BooleanSupplier trustsKeys;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -56,13 +54,11 @@ public final class Router implements RequestHandler {
             Supplier<Settings> latestSettings,
             BidEndpoint bids,
             List<NoticeCommitter> committersByShard,
-            BooleanSupplier trustsKeys,
             Answers answers,
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
-        this.trustsKeys = trustsKeys;
-        notices = new NoticeEndpoint(committersByShard, trustsKeys, answers, bids::isPastWindow, meters);
+        notices = new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
@@ -150,7 +146,7 @@ public final class Router implements RequestHandler {
         if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bids.handle(request, responder, route.exchange, trustsKeys.getAsBoolean() ? urls : null, route.meters);
+            bids.handle(request, responder, route.exchange, urls, route.meters);
         }
         return Kind.URGENT;
     }

@@ -1,14 +1,10 @@
 package org.tamberlane.bidder.settings;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.tamberlane.node.StartCheck;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 
-/** Builds the settings that a bidder of each region would start with, and compares the keys with those that bidders here last had. */
+/** Builds the settings that a bidder of each region would start with, and checks the signing keys against their fingerprints. */
 public final class SettingsCheck implements StartCheck {
     @Override
     public Role role() {
@@ -16,14 +12,8 @@ public final class SettingsCheck implements StartCheck {
     }
 
     @Override
-    public void check(FleetConfig fleet) throws IOException {
+    public void check(FleetConfig fleet) {
         fleet.regions().forEach(region -> Settings.of(fleet, region.name()).newTokens());
-        if (Files.isDirectory(fleet.dataDir()) && Files.isReadable(fleet.dataDir())) {
-            try (Stream<Path> folders = Files.list(fleet.dataDir())) {
-                folders.sorted()
-                        .forEach(folder -> KeyRecord.requireUnchanged(
-                                folder, fleet.signing().keys()));
-            }
-        }
+        fleet.signing().requirePinned();
     }
 }

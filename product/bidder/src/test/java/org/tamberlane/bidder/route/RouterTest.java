@@ -55,14 +55,12 @@ class RouterTest {
     private final PlayMoney money =
             new PlayMoney(List.of(CampaignJson.parse(CAMPAIGN).offer()), campaigns.listenerFor(0));
     private Settings settings = settings("old+key", "new-key");
-    private boolean trustsKeys = true;
     private final Router router = new Router(
             () -> settings,
             new BidEndpoint(
                     new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1)),
                     0),
             List.of(),
-            () -> trustsKeys,
             (_, _) -> {},
             new Meters(new PrometheusRegistry()));
 
@@ -179,11 +177,6 @@ class RouterTest {
         assertThat(post(burl, "", "", new Client()).status).isEqualTo(204);
         assertThat(post(burl.replace("/win/", "/win/A"), "", "", new Client()).status)
                 .isEqualTo(403);
-        trustsKeys = false;
-        renew(Stops.NONE);
-        assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(204);
-        assertThat(post(burl.replace("/win/", "/win/A"), "", "", new Client()).status)
-                .isEqualTo(503);
     }
 
     @Test

@@ -34,21 +34,16 @@ class SettingsCheckTest {
     }
 
     @Test
-    void configCheckRefusesAKeyThatHadAnotherValueWhenABidderRanHere(@TempDir Path dir) throws IOException {
-        String example = Files.readString(Path.of("../../deploy/fleet.example.yaml"));
-        Path file = Files.writeString(dir.resolve("fleet.yaml"), example.replace("/var/lib/tamberlane", "data"));
+    void configCheckRefusesAnOverwrittenKeyWithNoDataFolderAtHand(@TempDir Path dir) throws IOException {
+        Path file = Files.copy(Path.of("../../deploy/fleet.example.yaml"), dir.resolve("fleet.yaml"));
         Credentials.createMissing(FleetConfig.read(file));
-        FleetConfig fleet = FleetConfig.read(file);
-        Path ofBroker = Files.createDirectories(dir.resolve("data/broker"));
-        Files.createFile(dir.resolve("data/notes.txt"));
-        new KeyRecord(dir.resolve("data/bidder"), Runnable::run)
-                .update(fleet.signing().keys(), _ -> false);
         assertThat(configCheck(file)).contains("is valid");
 
-        Files.writeString(fleet.signing().keys().getFirst().secret().file(), "another value".repeat(3));
+        Files.writeString(dir.resolve("secrets/signing-1"), "another value".repeat(3));
+        assertThat(configCheck(file)).contains("holds another value");
 
-        assertThat(configCheck(file)).contains("had another value", "data/bidder");
-        assertThat(ofBroker).isEmptyDirectory();
+        Files.delete(dir.resolve("signing.fingerprints"));
+        assertThat(configCheck(file)).contains("key 1 has no fingerprint", "config keygen");
     }
 
     private static String configCheck(Path file) {

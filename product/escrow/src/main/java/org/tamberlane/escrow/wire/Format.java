@@ -103,9 +103,6 @@ public final class Format {
     /** A majority's earlier date takes a shard that has no campaigns back to it, however far. */
     public static final int DATE_RETURNS = 6;
 
-    /** Bidders tell brokers their signing keys' fingerprints, and a new one compares its own. */
-    public static final int SHARED_FINGERPRINTS = 6;
-
     /** A renewal says how large its sender last heard that the fleet was. */
     public static final int REMEMBERED_FLEET = 6;
 

@@ -166,7 +166,7 @@ final class FleetReader {
     }
 
     private Signing signing(Setting signing) {
-        signing.allowing("sign_with", "keys");
+        signing.allowing("sign_with", "keys", "fingerprints_file");
         List<SigningKey> keys = signing.get("keys").list(key -> {
             int id = key.allowing("id", "file").get("id").number(0, 255);
             claim("key id " + id, key.get("id"));
@@ -177,7 +177,8 @@ final class FleetReader {
                 .require(
                         keys.stream().anyMatch(key -> key.id() == signWith),
                         "no key in signing.keys has id " + signWith);
-        return new Signing(signWith, keys);
+        Path beside = signing.folder().resolve("signing.fingerprints");
+        return Signing.read(signWith, keys, signing.get("fingerprints_file").or(beside, Setting::file));
     }
 
     private AdminToken adminToken(Setting token) {

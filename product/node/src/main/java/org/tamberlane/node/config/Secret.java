@@ -40,6 +40,10 @@ public final class Secret {
         }
     }
 
+    Secret reread() {
+        return read(setting, file, leastLength);
+    }
+
     public String setting() {
         return setting;
     }

@@ -1,10 +1,65 @@
 package org.tamberlane.node.config;
 
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
+import org.tamberlane.command.UserError;
 
 /**
- * The keys that verify notices, and the one of them that signs new bids.
+ * The keys for notice URLs. A bidder with another value of a key than the rest would refuse their wins, so each id is
+ * pinned to one value by a fingerprint, which is no secret and goes wherever the fleet file does.
  *
- * @param signWith the id of one of the keys
+ * @param signWith the id of the key that signs new bids. All the keys verify.
+ * @param fingerprintsById what the file of fingerprints held, which is nothing if it could not be read
  */
-public record Signing(int signWith, List<SigningKey> keys) {}
+public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile, Properties fingerprintsById) {
+    static Signing read(int signWith, List<SigningKey> keys, Path fingerprintsFile) {
+        var fingerprints = new Properties();
+        try (Reader reader = Files.newBufferedReader(fingerprintsFile)) {
+            fingerprints.load(reader);
+        } catch (IOException | IllegalArgumentException _) {
+            // Only bidders need the file, so this is an error on use.
+            fingerprints.clear();
+        }
+        return new Signing(signWith, keys, fingerprintsFile, fingerprints);
+    }
+
+    public boolean isPinned(SigningKey key) {
+        return fingerprintsById.containsKey(String.valueOf(key.id()));
+    }
+
+    /** Throws a {@link UserError} unless each key has the value that its id is pinned to. */
+    public void requirePinned() {
+        keys.forEach(this::requirePinned);
+    }
+
+    /**
+     * The same for a running bidder. Until the fleet has fingerprints, it may go on with the values that 0.2.0-beta.2
+     * noted in its data folder.
+     */
+    public void requirePinned(Path dataDir) {
+        for (SigningKey key : keys) {
+            Path noted = dataDir.resolve("signing-keys-v1").resolve(key.id() + "-" + key.fingerprint());
+            if (!fingerprintsById.isEmpty() || !Files.exists(noted)) {
+                requirePinned(key);
+            }
+        }
+    }
+
+    public void requirePinned(SigningKey key) {
+        String fingerprint = key.fingerprint();
+        if (!isPinned(key)) {
+            throw new UserError(key.secret().setting() + ": key " + key.id() + " has no fingerprint in "
+                    + fingerprintsFile + ". That file is written where the authority's key is kept, by `config keygen`,"
+                    + " and goes to every bidder with the fleet file");
+        }
+        if (!fingerprintsById.getProperty(String.valueOf(key.id())).strip().equals(fingerprint)) {
+            throw new UserError(key.secret().setting() + ": " + key.secret().file() + " holds another value than "
+                    + fingerprintsFile + " gives for key " + key.id() + ", so it would refuse the fleet's wins."
+                    + " Put the old value back, and add the new one under a new id");
+        }
+    }
+}

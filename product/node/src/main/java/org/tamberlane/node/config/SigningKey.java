@@ -22,6 +22,11 @@ public record SigningKey(int id, Secret secret) {
         return HexFormat.of().formatHex(sha256(material()), 0, 8);
     }
 
+    /** With what its file holds now. */
+    public SigningKey reread() {
+        return new SigningKey(id, secret.reread());
+    }
+
     private static byte[] sha256(byte[] bytes) {
         try {
             return MessageDigest.getInstance("SHA-256").digest(bytes);

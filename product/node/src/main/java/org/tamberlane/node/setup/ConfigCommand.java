@@ -75,8 +75,9 @@ public final class ConfigCommand implements Subcommand {
 
     @Command(
             name = "keygen",
-            description = "Makes each certificate, key and token that a fleet file names and that does not exist yet,"
-                    + " and replaces a node certificate that lacks its role or a host, or is about to expire.")
+            description =
+                    "Makes each certificate, key and token that a fleet file names and that does not exist yet,"
+                            + " pins the signing keys by their fingerprints, and replaces a node certificate that lacks its role or a host, or is about to expire.")
     void keygen(@Parameters(paramLabel = "FILE", description = "The fleet file.") Path file) {
         List<String> done = Credentials.createMissing(FleetConfig.read(file));
         (done.isEmpty() ? List.of("Nothing was missing.") : done)

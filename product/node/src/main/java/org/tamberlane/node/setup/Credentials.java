@@ -18,6 +18,8 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
+import org.tamberlane.node.config.Signing;
+import org.tamberlane.node.config.SigningKey;
 import org.tamberlane.node.config.TlsFiles;
 import org.tamberlane.node.tls.NodeCertificate;
 import org.tamberlane.node.tls.RaftHosts;
@@ -48,7 +50,9 @@ public final class Credentials {
     public static List<String> createMissing(FleetConfig fleet) {
         return run(fleet, credentials -> {
             credentials.requireAuthority();
+            credentials.requireFleetsSigningKeys();
             credentials.createSecrets();
+            credentials.pinSigningKeys();
             for (Role role : Role.values()) {
                 credentials.mendCertificate(role);
             }
@@ -94,6 +98,39 @@ public final class Credentials {
                         fault + "\nNothing was made. A new certificate needs tls.ca_file and the authority's key, "
                                 + tls.authorityKeyFile() + ", so run config keygen where you keep them.");
             });
+        }
+    }
+
+    /** A key that the fleet may already use is never made anew, and its fingerprint is never changed. */
+    private void requireFleetsSigningKeys() {
+        Signing signing = fleet.signing();
+        boolean fleetExists = Files.exists(tls.caFile());
+        for (SigningKey key : signing.keys()) {
+            boolean mayBeInUse = signing.isPinned(key)
+                    || (fleetExists && signing.fingerprintsById().isEmpty() && key.id() == signing.signWith());
+            if (mayBeInUse && !Files.exists(key.secret().file())) {
+                throw new UserError(key.secret().setting() + ": " + key.secret().file() + " is missing, and a new value"
+                        + " would refuse the fleet's wins. Nothing was made. Copy it from a bidder, or if it is lost,"
+                        + " give the key a new id and file");
+            }
+            if (signing.isPinned(key)) {
+                signing.requirePinned(key);
+            }
+        }
+    }
+
+    /** A key that has left the fleet file frees its id. */
+    private void pinSigningKeys() throws IOException {
+        var pins = new StringBuilder("# Written by tamberlane config keygen. Keep and copy it with the fleet file.\n");
+        for (SigningKey key : fleet.signing().keys()) {
+            pins.append(key.id()).append('=').append(key.reread().fingerprint()).append('\n');
+        }
+        Path file = fleet.signing().fingerprintsFile();
+        if (fleet.signing().fingerprintsById().size() != fleet.signing().keys().size()
+                || !fleet.signing().keys().stream().allMatch(fleet.signing()::isPinned)) {
+            Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), pins);
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            done.add("Wrote " + file + ". Copy it to the bidders with the fleet file.");
         }
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.TestFleet;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Signing;
 import picocli.CommandLine;
 
 class ConfigCommandTest {
@@ -99,6 +100,59 @@ class ConfigCommandTest {
     void warnsOfAdminTokensInClearOffLoopback() throws IOException {
         TestFleet.edit(file, TestFleet.ADMIN_HTTPS, "");
         assertThat(run("check")).contains("warning: admin_https: ", "--admin-plain-http");
+    }
+
+    @Test
+    void keygenNeverGivesAnIdInUseAnotherValue() throws IOException {
+        Path pins = dir.resolve("signing.fingerprints");
+        String pinned = Files.readString(pins);
+
+        Files.writeString(secret("signing-1"), "another value".repeat(3));
+        assertThat(run("keygen")).contains("holds another value");
+        Files.delete(secret("signing-1"));
+        assertThat(run("keygen")).contains("signing-1 is missing", "Nothing was made");
+        assertThat(pins).hasContent(pinned);
+        Files.delete(pins);
+        assertThat(run("keygen")).contains("signing-1 is missing", "Nothing was made");
+
+        assertThat(secret("signing-1")).doesNotExist();
+    }
+
+    @Test
+    void keygenPinsTheKeysOfAnOlderFleetAndLeavesItsFileAlone() throws IOException {
+        Path pins = dir.resolve("signing.fingerprints");
+        String pinned = Files.readString(pins);
+        String fleet = Files.readString(file);
+        Files.delete(pins);
+
+        assertThat(run("keygen").lines()).singleElement().asString().contains("signing.fingerprints");
+        assertThat(pins).hasContent(pinned);
+        assertThat(file).hasContent(fleet);
+    }
+
+    @Test
+    void keygenPinsANewKeyAndFreesARetiredId() throws IOException {
+        TestFleet.edit(file, "{id: 1, file: secrets/signing-1}", "{id: 2, file: secrets/signing-2}");
+        TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
+        run("keygen");
+
+        assertThat(FleetConfig.read(file).signing().fingerprintsById()).containsOnlyKeys("2");
+        FleetConfig.read(file).signing().requirePinned();
+    }
+
+    @Test
+    void untilThereAreFingerprintsABidderRunsOnlyWithTheValuesThatTheLastReleaseNoted() throws IOException {
+        Path noted = Files.createDirectories(dir.resolve("bidder/signing-keys-v1"));
+        Path pins = Files.move(dir.resolve("signing.fingerprints"), dir.resolve("kept"));
+        Signing unpinned = FleetConfig.read(file).signing();
+        assertThatThrownBy(() -> unpinned.requirePinned(noted.getParent())).hasMessageContaining("no fingerprint");
+
+        Files.createFile(noted.resolve("1-" + unpinned.keys().getFirst().fingerprint()));
+        unpinned.requirePinned(noted.getParent());
+
+        Files.writeString(pins.resolveSibling("signing.fingerprints"), "1=0123456789abcdef");
+        assertThatThrownBy(() -> FleetConfig.read(file).signing().requirePinned(noted.getParent()))
+                .hasMessageContaining("another value");
     }
 
     @Test
