@@ -145,8 +145,42 @@ public final class Format {
     /** A lease keeps the latest wall clock of its broker and bidders, which tells a leap of the ledger's from an outage. */
     public static final int WITNESSED_DATES = 6;
 
+    // Format 7: time
+
+    /** The shard's wall time never leaps, unless an operator confirms the clocks. */
+    public static final int STEADY_TIME = 7;
+
+    /** A step logs the real time that has passed, in which periods' windows are counted. */
+    public static final int ELAPSED_STEPS = 7;
+
+    // Format 7: edits
+
+    /** The books keep the position at which each setting was last named, and a write may carry a fence. */
+    public static final int FENCED_EDITS = 7;
+
+    // Format 7: restores and old disks
+
+    /** A win that a restore leaves unpaid is written off as such, until an operator states that day's budget. */
+    public static final int RESTORE_WRITE_OFFS = 7;
+
+    /** A win that is too old to be told from a repeat is listed at no cost. */
+    public static final int UNVERIFIED_WINS = 7;
+
+    /** Each new epoch has a random tag, which its bid ids carry. */
+    public static final int RANDOM_EPOCHS = 7;
+
+    // Format 7: links
+
+    /** The receiver of notices and reports says how many may be under way. */
+    public static final int CREDIT = 7;
+
+    // Format 7: pacing
+
+    /** The books keep how long each source's wins take, over all campaigns. */
+    public static final int POOLED_DELAYS = 7;
+
     /** The newest that this build knows. */
-    public static final int NEWEST = 6;
+    public static final int NEWEST = 7;
 
     private Format() {}
 
