@@ -14,8 +14,8 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
@@ -28,7 +28,7 @@ class LargeSpoolTest {
     private static final String ID = "sale";
     private static final long DOLLAR = 1_000_000_000;
     private static final int WINS = 300_000;
-    private static final Filter NOTICES = (_, _, message) -> message instanceof Message.Notices;
+    private static final Filter NOTICES = (_, _, message) -> message instanceof NoticeMessage.Notices;
 
     private final World world = new World(
             new Layout(

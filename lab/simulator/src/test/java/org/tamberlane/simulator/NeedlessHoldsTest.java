@@ -22,9 +22,10 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
@@ -60,7 +61,7 @@ class NeedlessHoldsTest {
         }
         win(near, waiting.getLast());
         world.scheduler().runFor(1_000);
-        world.network().addFilter((_, _, message) -> message instanceof Message.Notices);
+        world.network().addFilter((_, _, message) -> message instanceof NoticeMessage.Notices);
         waiting.forEach(bid -> win(far, bid));
         dear.forEach(id -> put(id, 50, Campaign.Status.PAUSED));
         cheap.forEach(id -> put(id, 2, Campaign.Status.PAUSED));
@@ -115,12 +116,12 @@ class NeedlessHoldsTest {
         Map<Node, Long> heardMillis = new HashMap<>();
         world.network().addFilter((from, to, message) -> {
             long now = world.scheduler().millis();
-            if (message instanceof Message.Reply reply
+            if (message instanceof LeaseMessage.Reply reply
                     && reply.terms().windowFromMillis() > 0
                     && (to instanceof BidderNode) == whose.equals("bidders")) {
                 heardMillis.putIfAbsent(to, now);
             }
-            return message instanceof Message.Renewal
+            return message instanceof LeaseMessage.Renewal
                     && heardMillis.containsKey(from)
                     && now - heardMillis.get(from) < 900;
         });
@@ -164,7 +165,7 @@ class NeedlessHoldsTest {
         BidderNode taker = world.bidders().getFirst();
         put("sale", 1, Campaign.Status.ACTIVE);
         world.scheduler().runFor(5_000);
-        world.network().addFilter((_, _, message) -> message instanceof Message.Notices);
+        world.network().addFilter((_, _, message) -> message instanceof NoticeMessage.Notices);
         win(taker, Objects.requireNonNull(taker.bid("sale")));
         world.scheduler().runFor(3_000);
         taker.crash();

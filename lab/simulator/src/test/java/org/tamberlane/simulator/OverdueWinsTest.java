@@ -23,9 +23,11 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.BrokerNode;
@@ -47,7 +49,7 @@ import org.tamberlane.simulator.world.World;
 class OverdueWinsTest {
     private static final String ID = "sale";
     private static final long DOLLAR = 1_000_000_000;
-    private static final Filter NOTICES = (_, _, message) -> message instanceof Message.Notices;
+    private static final Filter NOTICES = (_, _, message) -> message instanceof NoticeMessage.Notices;
 
     private final World world = new World(
             new Layout(
@@ -69,7 +71,7 @@ class OverdueWinsTest {
         world.observe(new Observer() {
             @Override
             public void said(Node from, Node to, Message message) {
-                if (from.equals(bidder) && message instanceof Message.Renewal) {
+                if (from.equals(bidder) && message instanceof LeaseMessage.Renewal) {
                     itsBroker = to;
                 }
             }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 
 class CampaignsTest extends ApiTest {
     @Test
@@ -148,8 +148,8 @@ class CampaignsTest extends ApiTest {
         String file = "id,daily_budget\n" + lines(ids.stream().map(id -> id + (id.equals("c2499") ? ",1" : ",200")));
         assertThat(api.bulk("PATCH", "", file).expect(200).text("updated")).isEqualTo("2500");
 
-        List<Command.Edit> edits = api.shardOf("c2499").submitted.stream()
-                .map(Command.Edit.class::cast)
+        List<EditCommand.Edit> edits = api.shardOf("c2499").submitted.stream()
+                .map(EditCommand.Edit.class::cast)
                 .toList();
         assertThat(edits.getFirst().writes())
                 .extracting(write -> write.campaign().id())

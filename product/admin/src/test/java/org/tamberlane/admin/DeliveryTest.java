@@ -16,7 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.command.Build;
 import org.tamberlane.node.config.Role;
@@ -55,7 +56,7 @@ class DeliveryTest extends ApiTest {
 
     @Test
     void theWaitAfterARestoreIsNamed() {
-        api.commit(new Command.Restore(START.toEpochMilli() + 1_000, 0));
+        api.commit(new EpochCommand.Restore(START.toEpochMilli() + 1_000, 0));
         api.put(campaign("new"));
         assertThat(funnel().findValuesAsText("code")).contains("restored");
         assertThat(api.get("/v1/campaigns/new/funnel").json().findValuesAsText("code"))
@@ -77,7 +78,7 @@ class DeliveryTest extends ApiTest {
     void trafficThatWouldBeShownPastTheEndIsNamedAndEndsThePlan() {
         api.patch("a", "{\"end_time\": \"%s\"}".formatted(START.plusSeconds(900)));
         int day = (int) (START.getEpochSecond() / 86_400);
-        api.commit(new Command.MarkPlan(0, day, new PlanMark(START.toEpochMilli(), 0, 0, 0, 0, 300)));
+        api.commit(new PacerCommand.MarkPlan(0, day, new PlanMark(START.toEpochMilli(), 0, 0, 0, 0, 300)));
         api.setWallTime(START.plusSeconds(599));
         assertThat(funnel().get("problems")).isEmpty();
         api.setWallTime(START.plusSeconds(601));

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.Terms;
 
 class FinanceTest extends ApiTest {
@@ -247,7 +247,7 @@ class FinanceTest extends ApiTest {
     private void passLedgerSeconds(int from, int to) {
         for (long second = from; second < to; second++) {
             for (MemoryShard shard : api.shards) {
-                shard.commit(new Command.Step(second * 1000, 1000));
+                shard.commit(new TimeCommand.Step(second * 1000, 1000));
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
@@ -37,7 +37,7 @@ class FullShardTest extends ApiTest {
 
         // Two nodes may each have seen room for one more.
         var write = new CampaignWrite(CampaignJson.read(TestApi.campaign(ids.getLast())), CampaignWrite.ABSENT);
-        var result = (Result.Edited) api.shardOf("sale").commit(new Command.Edit("other", List.of(write)));
+        var result = (Result.Edited) api.shardOf("sale").commit(new EditCommand.Edit("other", List.of(write)));
         assertThat(result.outcomes().getFirst().kind()).isEqualTo(WriteOutcome.Kind.FULL);
     }
 
@@ -62,7 +62,7 @@ class FullShardTest extends ApiTest {
                 .mapToObj(number -> outline("filler-" + count + "-" + number))
                 .map(outline -> new CampaignWrite(new PackedCampaign(outline, offer), CampaignWrite.ABSENT))
                 .toList();
-        api.shardOf("sale").commitUnencoded(new Command.Edit("filler", writes));
+        api.shardOf("sale").commitUnencoded(new EditCommand.Edit("filler", writes));
     }
 
     private static Campaign outline(String id) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.admin.http.Admission;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.wire.Format;
 
 /** A request that nobody waits for any more, and what was confirmed since it was sent. */
@@ -331,7 +331,7 @@ class GivenUpEditsTest extends ApiTest {
         shard.catchUp();
         long fromMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         for (int i = 0; i < seconds; i++) {
-            shard.commit(new Command.Step(fromMillis + i * 1_000L, 1_000));
+            shard.commit(new TimeCommand.Step(fromMillis + i * 1_000L, 1_000));
         }
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 
 /** What an import keeps in the heap goes by the size of its file, whatever the file holds or changes. */
 @Timeout(120)
@@ -65,7 +65,7 @@ class ImportHeapTest {
                 .expect(200);
         Queue<Integer> rowsOfBatches = new ConcurrentLinkedQueue<>();
         api.shards.forEach(shard -> shard.beforeSubmit = command -> {
-            if (command instanceof Command.Edit edit) {
+            if (command instanceof EditCommand.Edit edit) {
                 rowsOfBatches.add(edit.writes().size());
             }
         });

@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.CampaignJson;
@@ -105,7 +105,7 @@ class PausesTest extends ApiTest {
 
     private void store(Campaign campaign) {
         api.shardOf(campaign.id())
-                .commit(new Command.Edit("dana", List.of(new CampaignWrite(campaign, CampaignWrite.ABSENT))));
+                .commit(new EditCommand.Edit("dana", List.of(new CampaignWrite(campaign, CampaignWrite.ABSENT))));
     }
 
     private static ObjectNode largePause() {

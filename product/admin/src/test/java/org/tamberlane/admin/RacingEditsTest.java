@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 
 /** An edit that another one overtakes each time that it goes to the log. */
 class RacingEditsTest extends ApiTest {
@@ -108,7 +108,7 @@ class RacingEditsTest extends ApiTest {
         shard.catchUp();
         var isOther = new AtomicBoolean();
         shard.beforeSubmit = command -> {
-            if (command instanceof Command.Edit edit
+            if (command instanceof EditCommand.Edit edit
                     && !edit.writes().getFirst().isRead()
                     && tries.get() < 9
                     && isOther.compareAndSet(false, true)) {

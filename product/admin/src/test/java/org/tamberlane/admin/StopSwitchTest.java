@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 
 /** Turns of the stop switch that race, or reach only one of the two shards. */
 @Timeout(60)
@@ -73,7 +73,7 @@ class StopSwitchTest extends ApiTest {
     @ValueSource(ints = {0, 1})
     void aShardThatStopsItselfStopsNoOtherUntilANewStart(int failed) {
         turn(true, KEY, "k").expect(200);
-        api.shards.get(failed).commit(new Command.Switch(Command.Switch.Scope.SHARD, "", true));
+        api.shards.get(failed).commit(new EditCommand.Switch(EditCommand.Switch.Scope.SHARD, "", true));
 
         assertThat(api.get("/v1/bidding").text("shards_differ")).isEqualTo("true");
         assertThat(turn(true, KEY, "k").expect(200).text("enabled")).isEqualTo("false");
@@ -86,7 +86,7 @@ class StopSwitchTest extends ApiTest {
 
     @Test
     void aReadNeverSaysOnWhileAShardIsStopped() {
-        api.shards.getLast().commit(new Command.Switch(Command.Switch.Scope.EVERYTHING, "", true));
+        api.shards.getLast().commit(new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", true));
 
         assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
         assertThat(stopped()).containsOnly(true);
@@ -101,7 +101,7 @@ class StopSwitchTest extends ApiTest {
         var confirmed = new CompletableFuture<Boolean>();
         var first = new AtomicInteger();
         api.shards.forEach(shard -> shard.beforeSubmit = command -> {
-            if (command instanceof Command.Switch turn && !turn.stopped()) {
+            if (command instanceof EditCommand.Switch turn && !turn.stopped()) {
                 if (first.getAndIncrement() == 0) {
                     confirmed.complete(turn(false).status() == 200);
                 }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 
@@ -29,7 +29,8 @@ class StoredFlawsTest extends ApiTest {
                 .replace("Loadingxxx", "Loading...")
                 .getBytes(ISO_8859_1);
         var stored = new PackedCampaign(valid.outline(), offer);
-        api.shardOf("old").commit(new Command.Edit("dana", List.of(new CampaignWrite(stored, CampaignWrite.ABSENT))));
+        api.shardOf("old")
+                .commit(new EditCommand.Edit("dana", List.of(new CampaignWrite(stored, CampaignWrite.ABSENT))));
         ObjectNode sound = campaign("sound");
         ((ObjectNode) sound.at("/creatives/0")).putArray("categories").add("IAB1");
         api.put(sound).expect(201);

@@ -25,6 +25,7 @@ import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.Format;
@@ -193,7 +194,8 @@ final class TestApi implements AutoCloseable {
     }
 
     void setWallTime(Instant time) {
-        shards.forEach(shard -> shard.commit(new Command.WallTime("ledger", time.toEpochMilli(), List.of("ledger"))));
+        shards.forEach(
+                shard -> shard.commit(new TimeCommand.WallTime("ledger", time.toEpochMilli(), List.of("ledger"))));
     }
 
     Answer get(String path) {

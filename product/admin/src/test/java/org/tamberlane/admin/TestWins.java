@@ -5,10 +5,10 @@ import static org.tamberlane.admin.TestApi.START;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 
 /** Commits wins that have no lease, a second apart from the start of a {@link TestApi}. */
 final class TestWins {
@@ -47,6 +47,6 @@ final class TestWins {
                 shard.read(books -> books.state().timeline().terms().epoch()),
                 Bid.NO_SOURCE);
         var notice = new Notice(Notice.Kind.WIN, bid, costNanoUsd, millis + 1);
-        shard.commit(new Command.Settle("broker", new Message.Notices(index, bids, List.of(notice))));
+        shard.commit(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(index, bids, List.of(notice))));
     }
 }

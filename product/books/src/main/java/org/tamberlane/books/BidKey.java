@@ -1,7 +1,7 @@
 package org.tamberlane.books;
 
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.History;
@@ -116,7 +117,7 @@ public final class Books {
                 // This replica's own trouble, which the others won't meet.
                 throw e;
             } catch (RuntimeException e) {
-                state.apply(new Command.Switch(Command.Switch.Scope.SHARD, "", true), winLog);
+                state.apply(new EditCommand.Switch(EditCommand.Switch.Scope.SHARD, "", true), winLog);
                 results.add(new Result.Failed(e));
             }
         }

@@ -3,7 +3,7 @@ package org.tamberlane.books;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 
 /**
  * One line of the win log: a win, or a correction of one, whose amounts are differences. The rows of a campaign and day

@@ -7,12 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.released.UnpackedRows;
+import org.tamberlane.escrow.message.IdRun;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.NoticeRun;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.IdRun;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.NoticeRun;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

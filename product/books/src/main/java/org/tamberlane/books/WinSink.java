@@ -1,7 +1,7 @@
 package org.tamberlane.books;
 
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 
 /** Takes the rows of the win log as the books make them. */
 @FunctionalInterface

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /** Finds a record's fields by reflection, so that a field which is added later gets absurd values too. */
 final class Absurd {

@@ -19,17 +19,24 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
@@ -52,7 +59,7 @@ class AbsurdEntryTest {
             for (Command absurd : Absurd.variantsOf(command)) {
                 // One replica's clock decides nothing.
                 entries.add(CommandCodec.encode(
-                        absurd instanceof Command.WallTime time ? fromEveryReplica(time) : List.of(absurd)));
+                        absurd instanceof TimeCommand.WallTime time ? fromEveryReplica(time) : List.of(absurd)));
             }
         }
 
@@ -68,8 +75,8 @@ class AbsurdEntryTest {
                 var both = List.of(
                         new Notice(Notice.Kind.UNPRICED_WIN, bid, cost, NOON),
                         new Notice(Notice.Kind.WIN, other, 1, NOON));
-                entries.add(
-                        CommandCodec.encode(List.of(new Command.Settle("broker", new Message.Notices(0, 1, both)))));
+                entries.add(CommandCodec.encode(
+                        List.of(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(0, 1, both)))));
             }
         }
 
@@ -90,14 +97,14 @@ class AbsurdEntryTest {
     void anEditWithoutItsZonesRulesIsRefusedWhole() {
         var writes = List.of(new CampaignWrite(Story.campaign(99), -1), new CampaignWrite(IN_TOKYO, -1));
 
-        assertThat(story.apply(new Command.Edit("admin", writes, List.of())))
+        assertThat(story.apply(new EditCommand.Edit("admin", writes, List.of())))
                 .isEqualTo(new Result.Refused("the time zone Asia/Tokyo comes without its rules"));
         assertThat(Story.bytes(story.books.capture())).isEqualTo(before);
     }
 
     @Test
     void aNewerFormatStopsTheReplica() {
-        byte[] upgrade = CommandCodec.encode(List.of(new Command.Upgrade(Format.NEWEST + 1)));
+        byte[] upgrade = CommandCodec.encode(List.of(new EpochCommand.Upgrade(Format.NEWEST + 1)));
 
         for (byte[] entry : List.of(upgrade, new byte[] {Format.NEWEST + 1, 0})) {
             assertThatThrownBy(() -> story.books.applyLogged(entry, _ -> {})).hasMessageContaining("is unknown");
@@ -106,8 +113,9 @@ class AbsurdEntryTest {
 
     @Test
     void aCommandThatFailsHalfwayStopsBiddingAndNotTheLedger() {
-        var win = new Message.Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0)));
-        byte[] entry = CommandCodec.encode(List.of(new Command.Settle("broker", win), new Command.Step(0, 100)));
+        var win = new NoticeMessage.Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0)));
+        byte[] entry =
+                CommandCodec.encode(List.of(new NoticeCommand.Settle("broker", win), new TimeCommand.Step(0, 100)));
 
         List<Result> results = story.books.applyLogged(entry, _ -> {
             throw new IllegalStateException("a bug");
@@ -129,39 +137,42 @@ class AbsurdEntryTest {
 
     private List<Command> samples() {
         var report = new Report(0, 1, Story.DOLLAR, Story.DOLLAR, 8 * Story.DOLLAR, true, bid.stampMillis());
-        var renewal = new Message.Renewal(0, holder.lease, 9, 1, 0, false, 1_000, List.of(report), Story.KEY, 3);
+        var renewal = new LeaseMessage.Renewal(0, holder.lease, 9, 1, 0, false, 1_000, List.of(report), Story.KEY, 3);
         var claim = new Claim(new AccountId(holder.lease, 0, 1), Story.DOLLAR);
-        var claims = new Message.Claims(0, 7, bid.stampMillis(), List.of(claim), BitSet.valueOf(new long[] {1}), 1);
+        var claims =
+                new NoticeMessage.Claims(0, 7, bid.stampMillis(), List.of(claim), BitSet.valueOf(new long[] {1}), 1);
         List<Command> samples = new ArrayList<>(List.of(
-                new Command.Step(0, 100),
-                new Command.WallTime("a", NOON + 1, List.of("a"), BooksSettings.DEFAULT),
-                new Command.Configure(BooksSettings.DEFAULT),
-                new Command.OpenLease("broker", new Message.Open(0, 2, "broker", "east")),
-                new Command.Renew("broker", renewal, List.of(new Allotment(0, 1, 8 * Story.DOLLAR, Long.MAX_VALUE))),
-                new Command.MarkScarce(0, 1, true),
-                new Command.SetStanding(0, 1, new Standing(12, 300, 40)),
-                new Command.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5, 6)),
-                new Command.RestartPlan(0),
-                new Command.Recall(0, 1),
-                new Command.Keep(claims),
-                new Command.Edit("admin", List.of(new CampaignWrite(IN_TOKYO, -1))),
-                new Command.Edit("admin", List.of(new CampaignWrite(Story.campaign(1), -1))),
-                new Command.LearnZones(List.of(new Zone(
+                new TimeCommand.Step(0, 100),
+                new TimeCommand.WallTime("a", NOON + 1, List.of("a"), BooksSettings.DEFAULT),
+                new TimeCommand.Configure(BooksSettings.DEFAULT),
+                new LeaseCommand.OpenLease("broker", new LeaseMessage.Open(0, 2, "broker", "east")),
+                new LeaseCommand.Renew(
+                        "broker", renewal, List.of(new Allotment(0, 1, 8 * Story.DOLLAR, Long.MAX_VALUE))),
+                new PacerCommand.MarkScarce(0, 1, true),
+                new PacerCommand.SetStanding(0, 1, new Standing(12, 300, 40)),
+                new PacerCommand.MarkPlan(0, 20_000, new PlanMark(1, 2, 3, 4, 5, 6)),
+                new PacerCommand.RestartPlan(0),
+                new PacerCommand.Recall(0, 1),
+                new NoticeCommand.Keep(claims),
+                new EditCommand.Edit("admin", List.of(new CampaignWrite(IN_TOKYO, -1))),
+                new EditCommand.Edit("admin", List.of(new CampaignWrite(Story.campaign(1), -1))),
+                new TimeCommand.LearnZones(List.of(new Zone(
                         "UTC",
                         "2999z",
                         Zone.onThisNode("Europe/Berlin").orElseThrow().rules()))),
-                new Command.Switch(Command.Switch.Scope.REGION, "east", true),
-                new Command.Restore(NOON + 1_000, 0)));
+                new EditCommand.Switch(EditCommand.Switch.Scope.REGION, "east", true),
+                new EpochCommand.Restore(NOON + 1_000, 0)));
         for (Notice.Kind kind : Notice.Kind.values()) {
-            var notices = new Message.Notices(0, 1, List.of(new Notice(kind, bid, Story.DOLLAR, NOON)));
-            samples.add(new Command.Settle("broker", notices));
+            var notices = new NoticeMessage.Notices(0, 1, List.of(new Notice(kind, bid, Story.DOLLAR, NOON)));
+            samples.add(new NoticeCommand.Settle("broker", notices));
         }
         return samples;
     }
 
-    private static List<Command> fromEveryReplica(Command.WallTime time) {
+    private static List<Command> fromEveryReplica(TimeCommand.WallTime time) {
         return Stream.concat(Stream.of(time.replica()), time.members().stream())
-                .<Command>map(name -> new Command.WallTime(name, time.wallMillis(), time.members(), time.settings()))
+                .<Command>map(
+                        name -> new TimeCommand.WallTime(name, time.wallMillis(), time.members(), time.settings()))
                 .toList();
     }
 

@@ -26,13 +26,16 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.DefinitionMessage;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.Wire;
 
 /**
  * A bidder or a broker sends nonsense by its proper route, to the real broker, leader and books. None of those may throw,
@@ -96,7 +99,8 @@ class AbsurdPeerTest {
         start();
         long lease = open(this::fromBidder);
 
-        fromBidder(new Message.Renewal(0, lease, 9, 0, 0, true, Message.Renewal.NO_WATERMARK, List.of(), KEY + 1, 0));
+        fromBidder(new LeaseMessage.Renewal(
+                0, lease, 9, 0, 0, true, LeaseMessage.Renewal.NO_WATERMARK, List.of(), KEY + 1, 0));
 
         assertThat(broker.bidderLeases()).isOne();
     }
@@ -107,15 +111,15 @@ class AbsurdPeerTest {
         String longestId = "\uFFFD".repeat(256);
         for (int batch = 0; batch < 20; batch++) {
             Notice win = new Notice(Notice.Kind.WIN, bid(1, 1, longestId), 1, 0);
-            fromBidder(new Message.Notices(0, batch, Collections.nCopies(2_000, win)));
+            fromBidder(new NoticeMessage.Notices(0, batch, Collections.nCopies(2_000, win)));
         }
-        fromBidder(new Message.Notices(
+        fromBidder(new NoticeMessage.Notices(
                 0, 20, List.of(new Notice(Notice.Kind.WIN, bid(1, 1, "x".repeat(13 << 20)), 1, 0))));
-        fromBidder(new Message.Notices(
+        fromBidder(new NoticeMessage.Notices(
                 0, 21, Collections.nCopies(250_000, new Notice(Notice.Kind.WIN, bid(1, 1, "x".repeat(50)), 1, 0))));
         run(3_000);
 
-        assertThat(heard).filteredOn(Message.Receipts.class::isInstance).hasSize(20);
+        assertThat(heard).filteredOn(NoticeMessage.Receipts.class::isInstance).hasSize(20);
         assertAWinIsSaved();
     }
 
@@ -127,7 +131,8 @@ class AbsurdPeerTest {
     private void assertAWinIsSaved() {
         long stampMillis = story.books.state().timeline().ledgerMillis();
         int before = story.wins.size();
-        fromBidder(new Message.Notices(0, -5, List.of(new Notice(Notice.Kind.WIN, bid(1, stampMillis, "r"), 1, 0))));
+        fromBidder(
+                new NoticeMessage.Notices(0, -5, List.of(new Notice(Notice.Kind.WIN, bid(1, stampMillis, "r"), 1, 0))));
         run(500);
         assertThat(story.wins).hasSize(before + 1);
     }
@@ -144,30 +149,30 @@ class AbsurdPeerTest {
         Bid bid = bid(lease, stampMillis, "r");
         Notice win = new Notice(Notice.Kind.WIN, bid, Story.DOLLAR, 0);
         return List.of(
-                new Message.Open(0, KEY, "peer", "east"),
+                new LeaseMessage.Open(0, KEY, "peer", "east"),
                 renewal(lease, 3, new Report(0, 1, Story.DOLLAR, 0, 4 * Story.DOLLAR, true, stampMillis)),
-                new Message.FetchDefinitions(0, 0, false),
-                new Message.Claims(0, 7, stampMillis, List.of(claim), BitSet.valueOf(new long[] {1}), 1),
-                new Message.Notices(0, 1, List.of(win, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0))),
-                new Message.Notices(0, 2, List.of(win.in(new Custody(7, stampMillis, true)))));
+                new DefinitionMessage.FetchDefinitions(0, 0, false),
+                new NoticeMessage.Claims(0, 7, stampMillis, List.of(claim), BitSet.valueOf(new long[] {1}), 1),
+                new NoticeMessage.Notices(0, 1, List.of(win, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0))),
+                new NoticeMessage.Notices(0, 2, List.of(win.in(new Custody(7, stampMillis, true)))));
     }
 
     private long open(Consumer<Message> send) {
         heard.clear();
-        while (heard.stream().noneMatch(Message.Opened.class::isInstance)) {
+        while (heard.stream().noneMatch(LeaseMessage.Opened.class::isInstance)) {
             assertThat(now).as("a lease opens").isLessThan(3_600_000 * MILLI);
-            send.accept(new Message.Open(0, KEY, "peer", "east"));
+            send.accept(new LeaseMessage.Open(0, KEY, "peer", "east"));
             run(50);
         }
         return heard.stream()
-                .filter(Message.Opened.class::isInstance)
-                .map(opened -> ((Message.Opened) opened).lease())
+                .filter(LeaseMessage.Opened.class::isInstance)
+                .map(opened -> ((LeaseMessage.Opened) opened).lease())
                 .findFirst()
                 .orElseThrow();
     }
 
     private static Message renewal(long lease, long sequence, Report report) {
-        return new Message.Renewal(0, lease, sequence, sequence - 1, 0, false, 1L << 40, List.of(report), KEY, 0);
+        return new LeaseMessage.Renewal(0, lease, sequence, sequence - 1, 0, false, 1L << 40, List.of(report), KEY, 0);
     }
 
     private Bid bid(long lease, long stampMillis, String id) {

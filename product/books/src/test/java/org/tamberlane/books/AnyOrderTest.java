@@ -18,7 +18,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
@@ -115,7 +115,7 @@ class AnyOrderTest {
     private void configure(Story story, Random random) {
         long windowSeconds = 10L + random.nextInt(300);
         horizonSeconds = windowSeconds + 1 + random.nextInt(random.nextBoolean() ? 60 : 4_000);
-        story.apply(new Command.Configure(
+        story.apply(new TimeCommand.Configure(
                 new BooksSettings(ofSeconds(windowSeconds), ofSeconds(horizonSeconds), 0, ofDays(1))));
         story.pass(10_000);
     }

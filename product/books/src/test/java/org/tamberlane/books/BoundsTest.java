@@ -9,17 +9,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
 
 /** Nothing in the books grows without a limit. */
@@ -65,11 +68,11 @@ class BoundsTest {
             story.holder();
         }
         leader.receive("broker", new Open(0, 1, "broker", "east"));
-        assertThat(leader.poll(1_000_000_000)).noneMatch(Command.OpenLease.class::isInstance);
+        assertThat(leader.poll(1_000_000_000)).noneMatch(LeaseCommand.OpenLease.class::isInstance);
 
         story.pass(11_000);
         leader.receive("broker", new Open(0, 2, "broker", "east"));
-        assertThat(leader.poll(2_000_000_000)).anyMatch(Command.OpenLease.class::isInstance);
+        assertThat(leader.poll(2_000_000_000)).anyMatch(LeaseCommand.OpenLease.class::isInstance);
     }
 
     @Test
@@ -84,7 +87,7 @@ class BoundsTest {
         }
         List<Command> entry = leader.poll(1_000_000_000);
 
-        assertThat(entry).filteredOn(Command.Keep.class::isInstance).hasSize(100);
+        assertThat(entry).filteredOn(NoticeCommand.Keep.class::isInstance).hasSize(100);
         assertThat(CommandCodec.encode(entry)).hasSizeLessThan(5_000);
     }
 
@@ -124,7 +127,7 @@ class BoundsTest {
 
     private void restore(int from, int to) {
         for (int count = from; count < to; count++) {
-            story.apply(new Command.Restore(story.books.reports().wallMillis() - 1 - count, 0));
+            story.apply(new EpochCommand.Restore(story.books.reports().wallMillis() - 1 - count, 0));
         }
     }
 }

@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
@@ -24,9 +25,9 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 
 /** Three bids are sent, and the budget is cut to nothing. The win of one waits at a bidder until its period has closed. */
 class ClaimsTest {
@@ -75,7 +76,8 @@ class ClaimsTest {
         campaigns.set(waiting.campaign());
         var listed = new Claim(new AccountId(holder.lease, waiting.campaign() + 1, 1), 100 * DOLLAR);
         story.pass(300_000, holder);
-        story.apply(new Command.Keep(new Claims(0, TAKER, stampMillis(), List.of(listed), campaigns, 2 * DOLLAR)));
+        story.apply(
+                new NoticeCommand.Keep(new Claims(0, TAKER, stampMillis(), List.of(listed), campaigns, 2 * DOLLAR)));
         story.pass(Story.UNTIL_CLOSED - 300_000, holder);
 
         assertThat(story.held()).isEqualTo(2);
@@ -87,7 +89,7 @@ class ClaimsTest {
         var listed = List.of(new Claim(new AccountId(holder.lease, waiting.campaign() + 1, 1), 100 * DOLLAR));
         var group = new ClaimGroup(holder.lease + leasesOn, generation, 2 * DOLLAR, IntList.of(waiting.campaign()));
         story.pass(300_000, holder);
-        story.apply(new Command.Keep(
+        story.apply(new NoticeCommand.Keep(
                 new Claims(0, TAKER, stampMillis(), listed, new BitSet(), 0, List.of(), List.of(group))));
         story.restart();
         story.pass(Story.UNTIL_CLOSED - 300_000, holder);
@@ -109,7 +111,7 @@ class ClaimsTest {
     @Test
     void itReturnsSoonerIfLedgerTimeHasFallenBehind() {
         claimFor(Story.UNTIL_CLOSED, claim);
-        story.apply(new Command.Step(story.books.state().timeline().ledgerMillis(), 1_000, true));
+        story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1_000, true));
         story.restart();
         story.pass(WINDOW_MILLIS + 24_000, holder);
 
@@ -210,7 +212,7 @@ class ClaimsTest {
     @Test
     void norCanOneOfABidderThatWasCutOffAtTheClosing() {
         claimFor(Story.UNTIL_CLOSED, claim);
-        story.apply(new Command.Keep(new Claims(0, TAKER + 1, stampMillis(), List.of(claim), new BitSet(), 0)));
+        story.apply(new NoticeCommand.Keep(new Claims(0, TAKER + 1, stampMillis(), List.of(claim), new BitSet(), 0)));
         claimFor(10_000, claim);
         win(other, new Custody(TAKER + 1, other.stampMillis(), true));
         win(waiting, inTime);
@@ -257,7 +259,7 @@ class ClaimsTest {
         claimFor(waitMillis, new Claim(claim.account(), 2 * DOLLAR));
         var spooled = new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new Custody(TAKER, waiting.stampMillis(), true));
         var notFound = new Finding(BidKey.of(waiting), story.books.state().overdueChanges(), true, null);
-        story.apply(new Command.Settle("broker", new Notices(0, 1, List.of(spooled)), List.of(notFound)));
+        story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled)), List.of(notFound)));
 
         assertThat(story.spend().totals().wins()).isOne();
         assertThat(story.spend().totals().chargedNanoUsd()).isZero();
@@ -266,14 +268,15 @@ class ClaimsTest {
 
     private void claimUntilClosingPauses(Claim repeated) {
         story.pass(10_000, holder);
-        story.apply(new Command.Configure(new BooksSettings(Duration.ofMinutes(30), Duration.ofHours(1))));
+        story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofMinutes(30), Duration.ofHours(1))));
         claimFor(Story.UNTIL_CLOSED + 30_000, repeated);
     }
 
     private void claimFor(long millis, Claim repeated) {
         for (long left = millis; left > 0; left -= 1_000) {
             story.pass(1_000, holder);
-            story.apply(new Command.Keep(new Claims(0, TAKER, stampMillis(), List.of(repeated), new BitSet(), 0)));
+            story.apply(
+                    new NoticeCommand.Keep(new Claims(0, TAKER, stampMillis(), List.of(repeated), new BitSet(), 0)));
         }
     }
 

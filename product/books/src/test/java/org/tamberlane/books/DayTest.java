@@ -10,7 +10,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.escrow.message.Bid;
@@ -46,7 +46,7 @@ class DayTest {
         story.wall("a", "2027-01-05T12:00:00Z");
         story.wall("b", "2027-01-05T12:00:00Z");
 
-        story.apply(new Command.WallTime(
+        story.apply(new TimeCommand.WallTime(
                 "f", Instant.parse("2027-01-05T12:00:00Z").toEpochMilli(), List.of("b", "c", "d", "e", "f")));
 
         assertThat(story.spend().day()).isEqualTo("2027-01-04");

@@ -18,8 +18,8 @@ import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.Listing;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
 import org.tamberlane.escrow.wire.Format;
 
 class EditTest {

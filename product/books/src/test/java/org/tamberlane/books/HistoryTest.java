@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.history.HistoryLog;
@@ -109,7 +111,7 @@ class HistoryTest {
         nextDay(1);
         story.put(campaign(12));
         nextDay(1_000);
-        story.apply(new Command.Restore(story.books.reports().wallMillis() + 1_000 * 86_400_000L, 7));
+        story.apply(new EpochCommand.Restore(story.books.reports().wallMillis() + 1_000 * 86_400_000L, 7));
         nextDay(1);
 
         assertThat(story.books.state().history().firstStored()).isZero();
@@ -188,7 +190,7 @@ class HistoryTest {
             long start = story.books.state().timeline().ledgerMillis();
             List<Command> steps = new ArrayList<>();
             for (long millis = 0; millis < 86_400_000; millis += 1_000) {
-                steps.add(new Command.Step(start + millis, 1_000));
+                steps.add(new TimeCommand.Step(start + millis, 1_000));
             }
             story.books.apply(steps, _ -> {});
         }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
@@ -107,7 +108,7 @@ class LastingWinsTest {
 
     @Test
     void theArchiveLastsAsLongAsTheHistoryAndThenLeavesTheQuestionToTheWinLog() {
-        story.apply(new Command.Configure(new BooksSettings(300_000, 3_600_000, 2)));
+        story.apply(new TimeCommand.Configure(new BooksSettings(300_000, 3_600_000, 2)));
         Bid bid = holder.bid();
         story.win(bid, 0.5);
         passDays(2);
@@ -185,7 +186,7 @@ class LastingWinsTest {
     void aShorterHorizonDropsNoWinThatWasTakenUnderTheLonger() {
         Bid before = holder.bid();
         story.pass(ofMinutes(30).toMillis(), holder);
-        story.apply(new Command.Configure(new BooksSettings(ofMinutes(1), ofMinutes(10), 0, ofDays(35))));
+        story.apply(new TimeCommand.Configure(new BooksSettings(ofMinutes(1), ofMinutes(10), 0, ofDays(35))));
         story.pass(ofMinutes(1).toMillis(), holder);
         Bid after = holder.bid();
         story.pass(ofHours(2).toMillis());
@@ -206,7 +207,7 @@ class LastingWinsTest {
         assertThat(story.books.state().leases()).isEmpty();
         var shorter = new BooksSettings(ofSeconds(10), ofHours(1), 1, ofDays(35));
         for (String replica : Story.REPLICAS) {
-            story.apply(new Command.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, shorter));
+            story.apply(new TimeCommand.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, shorter));
         }
         story.pass(60_000);
 
@@ -250,7 +251,7 @@ class LastingWinsTest {
         long start = story.books.state().timeline().ledgerMillis();
         story.books.apply(
                 LongStream.range(0, days * 86_400L)
-                        .<Command>mapToObj(second -> new Command.Step(start + second * 1_000, 1_000))
+                        .<Command>mapToObj(second -> new TimeCommand.Step(start + second * 1_000, 1_000))
                         .toList(),
                 story.wins::add);
     }

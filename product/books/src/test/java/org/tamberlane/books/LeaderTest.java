@@ -8,16 +8,20 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.LeaseMessage;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 
 class LeaderTest {
@@ -72,7 +76,7 @@ class LeaderTest {
 
         pollFor(10, true);
 
-        assertThat(ledgerMillis()).isEqualTo(Command.Step.LONGEST_MILLIS);
+        assertThat(ledgerMillis()).isEqualTo(TimeCommand.Step.LONGEST_MILLIS);
     }
 
     @Test
@@ -114,7 +118,7 @@ class LeaderTest {
     @Test
     void aBrokerCannotCloseALeaseThatIsAboutToOpen() {
         long next = story.holder().lease + 1;
-        leader.receive("holder", new Message.Open(0, 7, "holder", "east"));
+        leader.receive("holder", new LeaseMessage.Open(0, 7, "holder", "east"));
         leader.receive("other", renewal(next, 1_000, true, 8));
 
         pollFor(100, true);
@@ -157,14 +161,14 @@ class LeaderTest {
         leader.receive("broker", batch);
         leader.receive("broker", batch);
         assertThat(leader.poll(now))
-                .filteredOn(Command.Settle.class::isInstance)
+                .filteredOn(NoticeCommand.Settle.class::isInstance)
                 .hasSize(1);
         leader.receive("broker", batch);
-        assertThat(leader.poll(now + 100 * MILLI)).noneMatch(Command.Settle.class::isInstance);
+        assertThat(leader.poll(now + 100 * MILLI)).noneMatch(NoticeCommand.Settle.class::isInstance);
 
         leader.failed(now);
         leader.receive("broker", batch);
-        assertThat(leader.poll(now + 200 * MILLI)).anyMatch(Command.Settle.class::isInstance);
+        assertThat(leader.poll(now + 200 * MILLI)).anyMatch(NoticeCommand.Settle.class::isInstance);
     }
 
     @Test
@@ -179,7 +183,7 @@ class LeaderTest {
         leader.receive("broker", new Notices(0, 1, List.of(first, repeated, priced, repeated)));
 
         assertThat(pollFor(100, true))
-                .contains(new Command.Settle("broker", new Notices(0, 1, List.of(first, priced))));
+                .contains(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(first, priced))));
         assertThat(sent).containsExactly(new Receipts(0, 1, Collections.nCopies(4, Receipt.SAVED), 2));
     }
 
@@ -194,9 +198,9 @@ class LeaderTest {
         }
 
         assertThat(pollFor(1_000, true).stream()
-                        .filter(Command.Settle.class::isInstance)
+                        .filter(NoticeCommand.Settle.class::isInstance)
                         .limit(80))
-                .filteredOn(command -> ((Command.Settle) command).peer().equals("spool"))
+                .filteredOn(command -> ((NoticeCommand.Settle) command).peer().equals("spool"))
                 .hasSize(10);
     }
 
@@ -210,10 +214,10 @@ class LeaderTest {
         leader.receive("broker", renewal(broker.lease, 2, false, Story.KEY));
 
         assertThat(leader.poll(now + 20 * MILLI))
-                .hasAtLeastOneElementOfType(Command.Renew.class)
-                .doesNotHaveAnyElementsOfTypes(Command.Settle.class);
+                .hasAtLeastOneElementOfType(LeaseCommand.Renew.class)
+                .doesNotHaveAnyElementsOfTypes(NoticeCommand.Settle.class);
         leader.applied(story.books.apply(inFlight, _ -> {}), now);
-        assertThat(leader.poll(now + 40 * MILLI)).last().isInstanceOf(Command.Settle.class);
+        assertThat(leader.poll(now + 40 * MILLI)).last().isInstanceOf(NoticeCommand.Settle.class);
     }
 
     @Test
@@ -222,10 +226,10 @@ class LeaderTest {
         pollFor(2_000, true);
         leader.receive("broker", new Notices(0, 1, List.of(win)));
         assertThat(pollFor(90, true)).isEmpty();
-        assertThat(pollFor(10, true)).hasAtLeastOneElementOfType(Command.Settle.class);
+        assertThat(pollFor(10, true)).hasAtLeastOneElementOfType(NoticeCommand.Settle.class);
 
         leader.receive("broker", new Notices(0, 2, Collections.nCopies(2_000, win)));
-        assertThat(pollFor(40, true)).hasAtLeastOneElementOfType(Command.Settle.class);
+        assertThat(pollFor(40, true)).hasAtLeastOneElementOfType(NoticeCommand.Settle.class);
     }
 
     @Test

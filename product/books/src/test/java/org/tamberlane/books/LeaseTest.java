@@ -7,13 +7,13 @@ import static org.tamberlane.books.Story.campaign;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Grant;
-import org.tamberlane.escrow.message.Message.Ended;
-import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.LeaseMessage.Ended;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Stops;
 
 class LeaseTest {
@@ -127,10 +127,10 @@ class LeaseTest {
 
     @Test
     void eachScopeOfTheStopSwitchReachesHoldersAndLeavesTheOthers() {
-        story.apply(new Command.Switch(Command.Switch.Scope.REGION, "east", true));
-        story.apply(new Command.Switch(Command.Switch.Scope.EXCHANGE, "a", true));
-        story.apply(new Command.Switch(Command.Switch.Scope.EXCHANGE, "b", true));
-        story.apply(new Command.Switch(Command.Switch.Scope.EXCHANGE, "a", false));
+        story.apply(new EditCommand.Switch(EditCommand.Switch.Scope.REGION, "east", true));
+        story.apply(new EditCommand.Switch(EditCommand.Switch.Scope.EXCHANGE, "a", true));
+        story.apply(new EditCommand.Switch(EditCommand.Switch.Scope.EXCHANGE, "b", true));
+        story.apply(new EditCommand.Switch(EditCommand.Switch.Scope.EXCHANGE, "a", false));
 
         assertThat(((Reply) story.holder().renew()).stops()).isEqualTo(new Stops(false, List.of("east"), List.of("b")));
     }

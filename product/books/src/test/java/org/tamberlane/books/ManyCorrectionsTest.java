@@ -16,15 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.wire.Format;
 
 /** However many wins await a further notice, each gets it, and the bill stays within the budget. */
@@ -74,7 +75,7 @@ class ManyCorrectionsTest {
     void theBooksDoNotGrowWithWinsThatMayBeCorrected(Notice.Kind kind, long firstNanoUsd, boolean writtenOff) {
         int wins = 4 * WINS;
         story = new Story(wins);
-        story.apply(new Command.Configure(new BooksSettings(300_000, 3_600_000, 92, 64, 0)));
+        story.apply(new TimeCommand.Configure(new BooksSettings(300_000, 3_600_000, 92, 64, 0)));
         List<Bid> bids = bids(story.holder().want(wins), wins);
         if (writtenOff) {
             story.put(Story.campaign(0));
@@ -135,7 +136,7 @@ class ManyCorrectionsTest {
         List<Claim> claims = List.of(new Claim(AccountId.of(bid), eachNanoUsd));
         story.pass(Story.UNTIL_CLOSED - 20_000, holder);
         for (int taker = 7; taker < 7 + takers; taker++) {
-            story.apply(new Command.Keep(new Claims(0, taker, holder.stampMillis, claims, new BitSet(), 0)));
+            story.apply(new NoticeCommand.Keep(new Claims(0, taker, holder.stampMillis, claims, new BitSet(), 0)));
         }
         story.pass(20_000, holder);
     }
@@ -152,7 +153,7 @@ class ManyCorrectionsTest {
             for (Bid bid : bids.subList(from, Math.min(bids.size(), from + 2_000))) {
                 notices.add(new Notice(kind, bid, costNanoUsd, 0, custody));
             }
-            story.apply(new Command.Settle("broker", new Notices(0, 1, notices)));
+            story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, notices)));
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Listing;
@@ -149,7 +149,7 @@ class MidnightTest {
 
     @Test
     void manyCampaignsTurnInStepsAndPausedOnesAreNotListedAgain() {
-        story.apply(new Command.Edit(
+        story.apply(new EditCommand.Edit(
                 "dana",
                 IntStream.range(0, 6_000)
                         .mapToObj(number -> campaign("c" + number, 10, null, "UTC", null, null)
@@ -172,7 +172,7 @@ class MidnightTest {
     @Test
     void campaignsThatCannotOpenTomorrowDoNotKeepOthersFromIt() {
         for (String zone : List.of("UTC", "America/Los_Angeles")) {
-            story.apply(new Command.Edit(
+            story.apply(new EditCommand.Edit(
                     "dana",
                     IntStream.range(0, 3_000)
                             .mapToObj(number -> campaign("moved" + number, 10, null, zone, null, null))

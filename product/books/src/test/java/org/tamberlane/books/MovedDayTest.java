@@ -12,10 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 
 /** A real day keeps one budget when its campaign gets another zone, beside a wrong clock or a restore. */
 class MovedDayTest {
@@ -179,7 +180,7 @@ class MovedDayTest {
         List<Bid> open = Stream.generate(holder::bid).limit(7).toList();
 
         story.books = Books.read(new ByteArrayInputStream(backup), new MemoryHistoryLog());
-        story.apply(new Command.Restore(now.toEpochMilli(), 0, 7));
+        story.apply(new EpochCommand.Restore(now.toEpochMilli(), 0, 7));
         story.wall(now.toString());
         moveTo(isFirst ? EAST : "UTC");
         open.forEach(bid -> story.win(bid, 1));
@@ -234,7 +235,7 @@ class MovedDayTest {
 
     private void showBrokersClock() {
         var renewal = new Renewal(0, story.holder().lease, 1, 0, 0, false, List.of());
-        story.apply(new Command.Renew("broker", renewal.seenAt(now.toEpochMilli()), List.of()));
+        story.apply(new LeaseCommand.Renew("broker", renewal.seenAt(now.toEpochMilli()), List.of()));
     }
 
     private long grant() {

@@ -12,7 +12,7 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 
 /** A new zone moves a campaign's hours only when its day ends. */
 class MovedHoursTest {

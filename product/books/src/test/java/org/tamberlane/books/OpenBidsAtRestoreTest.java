@@ -19,9 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.WinRow.Timing;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
@@ -31,8 +33,8 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 
@@ -107,10 +109,10 @@ class OpenBidsAtRestoreTest {
     @Test
     void twoSuchRestoresThatDrawAlikeStillGiveTheSameLeaseIds() throws IOException {
         byte[] backup = backUp();
-        story.apply(new Command.Restore(NOON - HOUR, 0, 7));
+        story.apply(new EpochCommand.Restore(NOON - HOUR, 0, 7));
         long first = story.holder().lease;
         open(backup);
-        story.apply(new Command.Restore(NOON - HOUR + 1, 0, 7));
+        story.apply(new EpochCommand.Restore(NOON - HOUR + 1, 0, 7));
         long second = story.holder().lease;
 
         expectToFail(() -> assertThat(second).isNotEqualTo(first));
@@ -119,7 +121,7 @@ class OpenBidsAtRestoreTest {
     @Test
     void manyRestoresOnClocksThatAreBehindLeaveRoomForIds() {
         for (int count = 0; count < 2_000; count++) {
-            story.apply(new Command.Restore(NOON - 1 - count, 0, nonces.nextLong(1, Long.MAX_VALUE)));
+            story.apply(new EpochCommand.Restore(NOON - 1 - count, 0, nonces.nextLong(1, Long.MAX_VALUE)));
         }
 
         assertThat(story.holder().lease).isLessThan(1L << 41);
@@ -227,7 +229,7 @@ class OpenBidsAtRestoreTest {
     @Test
     void aWindowThatOnlyTheLostBooksHadIsStillNotWaitedFor() throws IOException {
         byte[] backup = backUp();
-        story.apply(new Command.Configure(new BooksSettings(Duration.ofMillis(3 * WINDOW), Duration.ofHours(1))));
+        story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofMillis(3 * WINDOW), Duration.ofHours(1))));
         Bid open = story.holder().want(1).bid();
 
         restore(backup, NOON + 1_000);
@@ -272,7 +274,7 @@ class OpenBidsAtRestoreTest {
         story.pass(HOUR + 60_000);
         story.win(bid, 1);
 
-        story.apply(new Command.Restore(NOON + 7 * HOUR, 0, 1));
+        story.apply(new EpochCommand.Restore(NOON + 7 * HOUR, 0, 1));
         story.win(bid, 1);
         story.win(bid, 1);
 
@@ -287,7 +289,7 @@ class OpenBidsAtRestoreTest {
         List<Bid> open = bids(story.holder().want(10), 12);
 
         open(backup);
-        story.apply(new Command.Restore(NOON + 5 * HOUR, 0));
+        story.apply(new EpochCommand.Restore(NOON + 5 * HOUR, 0));
         reload();
         open.subList(0, 11).forEach(bid -> story.win(bid, 1));
         story.put(Story.campaign(20));
@@ -432,7 +434,8 @@ class OpenBidsAtRestoreTest {
         Bid bid = story.holder().want(1).bid();
 
         restore(backup, NOON + 1_000);
-        story.apply(new Command.Configure(new BooksSettings(Duration.ofSeconds(seconds), Duration.ofSeconds(seconds))));
+        story.apply(
+                new TimeCommand.Configure(new BooksSettings(Duration.ofSeconds(seconds), Duration.ofSeconds(seconds))));
         story.pass(Math.max(WINDOW, seconds * 1_000));
 
         assertThat(story.holder().want(1).granted).isZero();
@@ -451,14 +454,14 @@ class OpenBidsAtRestoreTest {
         assertThat(story.books.state().timeline().terms().closingBeforeMillis()).isGreaterThan(spooled.stampMillis());
         long stampMillis = story.books.state().timeline().ledgerMillis();
         var claim = new Claim(AccountId.of(spooled), DOLLAR);
-        story.apply(new Command.Keep(new Claims(0, 7, stampMillis, List.of(claim), new BitSet(), 0)));
+        story.apply(new NoticeCommand.Keep(new Claims(0, 7, stampMillis, List.of(claim), new BitSet(), 0)));
         story.pass(25_000);
         reload();
 
         assertThat(story.holder().want(1).granted).isZero();
         story.win(spooled, 1);
         assertChargedInTime(1);
-        story.apply(new Command.Keep(new Claims(0, 7, stampMillis + 25_000, List.of(), new BitSet(), 0)));
+        story.apply(new NoticeCommand.Keep(new Claims(0, 7, stampMillis + 25_000, List.of(), new BitSet(), 0)));
         story.pass(1_000);
         assertThat(story.holder().want(1).granted).isOne();
     }
@@ -511,7 +514,7 @@ class OpenBidsAtRestoreTest {
     void aRestoreThatAnOlderBuildLoggedStillMovesLedgerTime() {
         story = new Story(10, 5);
 
-        story.books.apply(new LogEntry(5, List.of(new Command.Restore(NOON + HOUR, 0))), _ -> {});
+        story.books.apply(new LogEntry(5, List.of(new EpochCommand.Restore(NOON + HOUR, 0))), _ -> {});
 
         assertThat(story.books.state().timeline().ledgerMillis()).isEqualTo(HOUR);
         assertThat(story.holder().want(1).granted).isOne();
@@ -550,7 +553,7 @@ class OpenBidsAtRestoreTest {
     /** As a leader does it, in the newest format. */
     private void restore(byte[] backup, long wallMillis) throws IOException {
         open(backup);
-        var restore = new Command.Restore(wallMillis, 0, nonces.nextLong(1, Long.MAX_VALUE));
+        var restore = new EpochCommand.Restore(wallMillis, 0, nonces.nextLong(1, Long.MAX_VALUE));
         story.books.apply(CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))), _ -> {});
         story.upgrade();
     }

@@ -10,10 +10,12 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.Freshness;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
@@ -23,14 +25,14 @@ class OrderedEditsTest {
     private static final Switch STOP = new Switch(Switch.Scope.EVERYTHING, "", true);
     private static final Switch START = new Switch(Switch.Scope.EVERYTHING, "", false);
 
-    private static final Command.Edit RAISE = new Command.Edit(
+    private static final EditCommand.Edit RAISE = new EditCommand.Edit(
                     "dana", List.of(new CampaignWrite(Story.campaign(900), CampaignWrite.ANY_VERSION)))
             .withKey(7);
 
     @Test
     void aLateEditChangesNothingAndKeepsItsKeyForAFreshOne() {
         var story = new Story(10);
-        story.apply(new Command.Step(0, 1_000));
+        story.apply(new TimeCommand.Step(0, 1_000));
 
         assertThat(story.apply(RAISE.with(new Freshness(999)))).isEqualTo(new Result.Late(1_000));
         assertThat(dailyDollars(story)).isEqualTo(10);
@@ -48,17 +50,17 @@ class OrderedEditsTest {
                 CampaignWrite.ANY_VERSION,
                 new Merge(Set.of(Merge.Part.DAILY_BUDGET), 0));
 
-        assertThat(((Result.Edited) story.apply(new Command.Edit("dana", List.of(cut, cut)))).outcomes())
+        assertThat(((Result.Edited) story.apply(new EditCommand.Edit("dana", List.of(cut, cut)))).outcomes())
                 .hasSize(2)
                 .allMatch(outcome -> outcome.stored() && outcome.campaign() == null);
-        assertThat(((Result.Edited) story.apply(new Command.Edit("dana", List.of(cut)))).outcomes())
+        assertThat(((Result.Edited) story.apply(new EditCommand.Edit("dana", List.of(cut)))).outcomes())
                 .allMatch(outcome -> outcome.campaign() != null);
     }
 
     @Test
     void anEarlierFormatKnowsNoLateness() {
         var story = new Story(10, Format.ORDERED_EDITS - 1);
-        story.apply(new Command.Step(0, 1_000));
+        story.apply(new TimeCommand.Step(0, 1_000));
 
         story.apply(RAISE.with(new Freshness(999)));
 
@@ -75,7 +77,7 @@ class OrderedEditsTest {
         story.books = Books.read(new ByteArrayInputStream(snapshot.toByteArray()), story.history);
 
         story.apply(START.onlyAfter(1));
-        story.apply(new Command.CopyTurns(List.of(new Turn(START.id(), 2, Command.NO_KEY))));
+        story.apply(new EditCommand.CopyTurns(List.of(new Turn(START.id(), 2, Command.NO_KEY))));
         assertThat(story.books.reports().stops().everything()).isTrue();
 
         story.apply(START.onlyAfter(3));
@@ -91,8 +93,8 @@ class OrderedEditsTest {
         stopped.upgrade();
         started.upgrade();
 
-        stopped.apply(new Command.CopyTurns(started.books.state().turns()));
-        started.apply(new Command.CopyTurns(stopped.books.state().turns()));
+        stopped.apply(new EditCommand.CopyTurns(started.books.state().turns()));
+        started.apply(new EditCommand.CopyTurns(stopped.books.state().turns()));
 
         assertThat(List.of(stopped, started))
                 .allMatch(shard -> shard.books.reports().stops().everything());

@@ -11,10 +11,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.Story.Holder;
 import org.tamberlane.books.command.Allotment;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Report;
 
@@ -100,7 +100,7 @@ class OverflowTest {
             wants.add(new Report(number, 1, 0, 0, BILLION * DOLLAR, false, 0));
             allotments.add(new Allotment(number, 1, BILLION * DOLLAR, Long.MAX_VALUE));
         }
-        story.apply(new Command.Renew("broker", new Renewal(0, holder.lease, 1, 0, 0, false, wants), allotments));
+        story.apply(new LeaseCommand.Renew("broker", new Renewal(0, holder.lease, 1, 0, 0, false, wants), allotments));
         BrokerLease lease = story.books.state().lease(holder.lease);
         assertThat(lease.heldNanoUsd()).isEqualTo(billions(40));
 

@@ -10,11 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Allotment;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
 
 class PacerTest {
@@ -44,9 +45,9 @@ class PacerTest {
     @Test
     void onlyTodaysMarkIsKeptAndItOutlivesASnapshot() throws IOException {
         var mark = new PlanMark(1, 2, 3, 4, 5, 6);
-        story.apply(new Command.MarkPlan(0, story.book().today().epochDay() - 1, mark));
+        story.apply(new PacerCommand.MarkPlan(0, story.book().today().epochDay() - 1, mark));
         assertThat(story.book().today().planMark()).as("yesterday's").isNull();
-        story.apply(new Command.MarkPlan(0, story.book().today().epochDay(), mark));
+        story.apply(new PacerCommand.MarkPlan(0, story.book().today().epochDay(), mark));
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
         assertThat(story.book().today().planMark()).isEqualTo(mark);
     }
@@ -54,7 +55,7 @@ class PacerTest {
     @Test
     void aRecallEndsOnlyTheGenerationThatItNames() {
         story.holder().want(4);
-        var recall = new Command.Recall(0, story.book().listing().generation());
+        var recall = new PacerCommand.Recall(0, story.book().listing().generation());
         story.apply(recall);
         story.apply(recall);
         assertThat(story.book().listing().generation()).isEqualTo(recall.generation() + 1);
@@ -90,7 +91,7 @@ class PacerTest {
                     new Renewal(0, lease, sequence, sequence - 1, 0, false, sequence == 1 ? List.of(want) : List.of());
             List<Allotment> allotments =
                     pacer.propose(story.books.state(), story.books.state().lease(lease), renewal);
-            story.apply(new Command.Renew("broker", renewal, allotments));
+            story.apply(new LeaseCommand.Renew("broker", renewal, allotments));
         }
         return story.books.state().lease(lease).heldNanoUsd().longValueExact();
     }

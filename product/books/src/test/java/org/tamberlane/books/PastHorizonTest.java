@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.report.DaySpend;
@@ -20,9 +21,9 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 
@@ -130,7 +131,7 @@ class PastHorizonTest {
     @Test
     void aFindingIsNoUseOnceTheBooksHaveForgottenWhatItMissed() {
         story.pass(TWO_HOURS);
-        Command.Settle stale = notFound(first);
+        NoticeCommand.Settle stale = notFound(first);
         story.apply(stale);
         story.apply(stale);
         assertThat(story.wins).hasSize(1);
@@ -179,9 +180,9 @@ class PastHorizonTest {
         assertThat(story.wins).map(WinRow::bid).hasSize(6_000).doesNotHaveDuplicates();
     }
 
-    private Command.Settle notFound(Bid bid) {
+    private NoticeCommand.Settle notFound(Bid bid) {
         var finding = new Finding(BidKey.of(bid), story.books.state().overdueChanges(), true, null);
-        return new Command.Settle("broker", new Notices(0, 1, List.of(spooled(bid))), List.of(finding));
+        return new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled(bid))), List.of(finding));
     }
 
     private static Notice spooled(Bid bid) {

@@ -17,14 +17,15 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Allotment;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Report;
 
 /** One campaign's books through three midnights, a second at a time. It fails at a timely win that is not charged. */
@@ -128,7 +129,7 @@ final class RandomHistory {
     private void tellTime() {
         var settings = new BooksSettings(windowMillis, 120_000, 92);
         for (String replica : Story.REPLICAS) {
-            story.apply(new Command.WallTime(replica, trueMillis + clockErrorMillis, Story.REPLICAS, settings));
+            story.apply(new TimeCommand.WallTime(replica, trueMillis + clockErrorMillis, Story.REPLICAS, settings));
         }
     }
 
@@ -191,7 +192,7 @@ final class RandomHistory {
                 });
             }
             var renewal = new Renewal(0, lease, sequence + 1, sequence++, 0, false, reports);
-            var answer = (Result.Answer) story.apply(new Command.Renew("broker", renewal, allotments));
+            var answer = (Result.Answer) story.apply(new LeaseCommand.Renew("broker", renewal, allotments));
             if (!(answer.message() instanceof Reply next)) {
                 return null;
             }

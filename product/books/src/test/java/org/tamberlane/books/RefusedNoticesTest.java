@@ -6,12 +6,12 @@ import static org.tamberlane.books.Story.DOLLAR;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
 
 /** The count of refusals is of what exchanges sent, whatever copies our own nodes make. */
@@ -65,7 +65,7 @@ class RefusedNoticesTest {
             List<Notice> batch = LongStream.range(from, from + 1_000)
                     .mapToObj(time -> late(time, false))
                     .toList();
-            story.apply(new Command.Settle("broker", new Notices(0, 1, batch)));
+            story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, batch)));
         }
         story.restart();
         story.notify(late(180_000, true));

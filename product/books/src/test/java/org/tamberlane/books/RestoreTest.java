@@ -10,12 +10,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -105,7 +105,7 @@ class RestoreTest {
     @Test
     void aBidWithoutATagIsJudgedByItsLease() throws IOException {
         story.books = new Books();
-        var founding = new Command.WallTime("a", NOON, List.of("a"));
+        var founding = new TimeCommand.WallTime("a", NOON, List.of("a"));
         story.books.apply(new LogEntry(Format.FIRST, List.of(founding)), _ -> {});
         story.put(Story.campaign(10));
         byte[] backup = backUp();
@@ -153,12 +153,10 @@ class RestoreTest {
 
     /** As a token of the first format gives it back. */
     private static Bid untagged(Bid bid) {
-        var in = new WireReader(new WireWriter()
-                .header(Format.FIRST)
-                .record(bid, Parts::writeBid)
-                .toBytes());
+        var in = new WireReader(
+                new WireWriter().header(Format.FIRST).record(bid, Bid::write).toBytes());
         in.header("bid");
-        return in.record(Parts::readBid);
+        return in.record(Bid::read);
     }
 
     private byte[] backUp() {
@@ -167,6 +165,6 @@ class RestoreTest {
 
     private void restore(byte[] backup, long wallMillis) throws IOException {
         story.books = Books.read(new ByteArrayInputStream(backup));
-        story.apply(new Command.Restore(wallMillis, 0));
+        story.apply(new EpochCommand.Restore(wallMillis, 0));
     }
 }

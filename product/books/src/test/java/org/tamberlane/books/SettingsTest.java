@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.LedgerTerms;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.wire.Format;
 
 /** The settings that nodes must agree on, when the replicas' fleet files differ or change. */
@@ -98,7 +98,8 @@ class SettingsTest {
     private void vote(long windowSeconds, int shards, String... replicas) {
         var settings = new BooksSettings(ofSeconds(windowSeconds), ofHours(1), shards, ofDays(35));
         for (String replica : replicas) {
-            story.apply(new Command.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, settings));
+            story.apply(
+                    new TimeCommand.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, settings));
         }
     }
 }

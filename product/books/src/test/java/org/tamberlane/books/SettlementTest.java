@@ -9,7 +9,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
@@ -158,7 +158,7 @@ class SettlementTest {
         Bid bid = broker.bid();
         story.win(bid, 1);
         story.pass(3_700_000);
-        story.apply(new Command.Configure(new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(2))));
+        story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(2))));
         story.pass(1_000);
 
         assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
@@ -168,7 +168,7 @@ class SettlementTest {
     @Test
     void aShorterWindowSparesTheBidsAlreadyMade() {
         Bid bid = broker.bid();
-        story.apply(new Command.Configure(new BooksSettings(Duration.ofSeconds(5), Duration.ofSeconds(60))));
+        story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofSeconds(5), Duration.ofSeconds(60))));
         story.pass(300_000, broker);
 
         story.win(bid, 1);

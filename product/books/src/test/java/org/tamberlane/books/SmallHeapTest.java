@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.wire.Format;
 
 /** Before the upgrade, wins without their multiplier stay in memory. At an object each, these would take 150 MB. */
@@ -54,7 +54,7 @@ class SmallHeapTest {
                     .limit(BATCH)
                     .map(SmallHeapTest::withoutMultiplier)
                     .toList();
-            story.apply(new Command.Settle("broker", new Notices(0, 1, wins)));
+            story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, wins)));
             story.wins.clear();
             story.pass(200, holder);
         }

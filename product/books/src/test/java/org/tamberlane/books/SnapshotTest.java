@@ -11,12 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Ended;
+import org.tamberlane.escrow.message.LeaseMessage.Ended;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
@@ -83,7 +84,7 @@ class SnapshotTest {
 
     @Test
     void anEntryOfAnotherFormatIsRefused() {
-        byte[] entry = CommandCodec.encode(List.of(new Command.Step(0, 1)));
+        byte[] entry = CommandCodec.encode(List.of(new TimeCommand.Step(0, 1)));
         entry[0] = Format.NEWEST + 1;
 
         assertThatThrownBy(() -> story.books.apply(entry, _ -> {}))
@@ -104,7 +105,7 @@ class SnapshotTest {
         long backupWall = story.books.reports().wallMillis();
 
         story.books = read(backup);
-        assertThat(story.apply(new Command.Restore(backupWall + 6_000, 0)))
+        assertThat(story.apply(new EpochCommand.Restore(backupWall + 6_000, 0)))
                 .isEqualTo(new Result.Restored(1, backupWall, backupWall + 6_000));
         story.books = read(bytes(story.books.capture()));
 
@@ -125,7 +126,7 @@ class SnapshotTest {
         Bid bid = broker.bid();
 
         story.books = read(backup);
-        story.apply(new Command.Restore(story.books.reports().wallMillis() + 1_000, 0));
+        story.apply(new EpochCommand.Restore(story.books.reports().wallMillis() + 1_000, 0));
         story.put(campaign("another", 10, null, "UTC", null, null));
 
         assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);

@@ -6,9 +6,9 @@ import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 
 /** Forwards a bidder's spooled wins to a story's books, through a leader whose win log may have lost its start. */

@@ -10,9 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.pacing.DemandPacer;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Standing;
 
 /** A bid costs a dollar here. */
@@ -69,8 +71,8 @@ class StandingBidsTest {
     void aScarceCampaignKeepsOneBidReady() {
         pace(2_000, 100);
         int generation = story.book().listing().generation();
-        story.apply(new Command.MarkScarce(0, generation, true));
-        story.apply(new Command.SetStanding(0, generation, new Standing(64, 0, 0)));
+        story.apply(new PacerCommand.MarkScarce(0, generation, true));
+        story.apply(new PacerCommand.SetStanding(0, generation, new Standing(64, 0, 0)));
         assertThat(standingBids()).isOne();
     }
 
@@ -98,7 +100,7 @@ class StandingBidsTest {
     /** A broker repeats its request for a lease until it has an answer, and then uses only one. */
     @Test
     void aLeaseThatWasOpenedTwiceDoesNotHoldUpTheCount() {
-        story.apply(new Command.OpenLease("broker", new Open(0, Story.KEY, "broker", "east")));
+        story.apply(new LeaseCommand.OpenLease("broker", new Open(0, Story.KEY, "broker", "east")));
         pace(2_000, 100);
         assertThat(standingBids()).isEqualTo(512);
     }

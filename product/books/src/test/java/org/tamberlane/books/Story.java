@@ -15,9 +15,14 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.ResultCodec;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.history.HistoryLog;
@@ -33,15 +38,15 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Opened;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Opened;
-import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.wire.Format;
@@ -82,7 +87,7 @@ final class Story {
     }
 
     void upgrade() {
-        apply(new Command.Upgrade(Format.NEWEST));
+        apply(new EpochCommand.Upgrade(Format.NEWEST));
         format = Format.NEWEST;
     }
 
@@ -137,7 +142,8 @@ final class Story {
     }
 
     WriteOutcome put(Campaign campaign, long basedOnVersion) {
-        return ((Result.Edited) apply(new Command.Edit("dana", List.of(new CampaignWrite(campaign, basedOnVersion)))))
+        return ((Result.Edited)
+                        apply(new EditCommand.Edit("dana", List.of(new CampaignWrite(campaign, basedOnVersion)))))
                 .outcomes()
                 .getFirst();
     }
@@ -147,13 +153,13 @@ final class Story {
     }
 
     void wall(String replica, String time) {
-        apply(new Command.WallTime(replica, Instant.parse(time).toEpochMilli(), REPLICAS));
+        apply(new TimeCommand.WallTime(replica, Instant.parse(time).toEpochMilli(), REPLICAS));
     }
 
     /** Advances ledger time, while these brokers keep their leases alive. */
     void pass(long millis, Holder... renewing) {
         for (long left = millis; left > 0; left -= 1_000) {
-            apply(new Command.Step(books.state().timeline().ledgerMillis(), Math.min(left, 1_000)));
+            apply(new TimeCommand.Step(books.state().timeline().ledgerMillis(), Math.min(left, 1_000)));
             Arrays.stream(renewing).forEach(Holder::renew);
         }
     }
@@ -167,7 +173,7 @@ final class Story {
     }
 
     Receipt notify(Notice notice) {
-        var answer = (Result.Answer) apply(new Command.Settle("broker", new Notices(0, 1, List.of(notice))));
+        var answer = (Result.Answer) apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(notice))));
         return ((Receipts) answer.message()).receipts().getFirst();
     }
 
@@ -197,7 +203,7 @@ final class Story {
 
     /** A broker with a new lease and an account of the campaign's current generation. */
     Holder holder() {
-        var answer = (Result.Answer) apply(new Command.OpenLease("broker", new Open(0, KEY, "broker", "east")));
+        var answer = (Result.Answer) apply(new LeaseCommand.OpenLease("broker", new Open(0, KEY, "broker", "east")));
         return new Holder(((Opened) answer.message()).lease(), book().listing());
     }
 
@@ -213,7 +219,7 @@ final class Story {
             Renewal renewal = new Renewal(
                             0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of())
                     .seenAt(Instant.parse(time).toEpochMilli());
-            apply(new Command.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
+            apply(new LeaseCommand.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
         }
         return books.state().lease(lease).heldNanoUsd().longValueExact() / DOLLAR;
     }
@@ -270,7 +276,7 @@ final class Story {
             // Totals wrap around, so this is far above any that was granted.
             long plenty = wanted * DOLLAR + Long.MAX_VALUE / 2;
             var all = new Allotment(listing.campaign(), listing.generation(), plenty, Long.MAX_VALUE);
-            Message answer = ((Result.Answer) apply(new Command.Renew("broker", renewal, List.of(all)))).message();
+            Message answer = ((Result.Answer) apply(new LeaseCommand.Renew("broker", renewal, List.of(all)))).message();
             if (answer instanceof Reply reply && !deaf) {
                 lastReply = sequence;
                 stampMillis = Math.max(

@@ -12,15 +12,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.WinRow.Timing;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.wire.Format;
 
 /** The window is 1800 s for a moment, and then 10 s. Only money that was leased for the long one waits for it. */
@@ -227,14 +228,15 @@ class WindowChangeTest {
         for (long left = millis; left > 0; left -= 1_000) {
             story.pass(1_000, holder);
             long stampMillis = story.books.state().timeline().ledgerMillis() + Terms.PERMIT_MILLIS;
-            story.apply(new Command.Keep(new Claims(0, TAKER, stampMillis, claims, new BitSet(), 0)));
+            story.apply(new NoticeCommand.Keep(new Claims(0, TAKER, stampMillis, claims, new BitSet(), 0)));
         }
     }
 
     private void setWindow(long seconds) {
         var settings = new BooksSettings(Duration.ofSeconds(seconds), Duration.ofHours(1));
         for (String replica : Story.REPLICAS) {
-            story.apply(new Command.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, settings));
+            story.apply(
+                    new TimeCommand.WallTime(replica, story.books.reports().wallMillis(), Story.REPLICAS, settings));
         }
     }
 }

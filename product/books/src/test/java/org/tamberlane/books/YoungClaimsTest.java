@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.Totals;
@@ -17,8 +18,8 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Claims;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 
 /** Two bids are sent, and 280 s later a third. The budget is then cut to nothing, and a bidder claims and dies. */
 class YoungClaimsTest {
@@ -80,7 +81,7 @@ class YoungClaimsTest {
         var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         leader.receive("broker", new Claims(0, TAKER, stampMillis, parts, new BitSet(), 0, named, List.of()));
         List<Command> kept = leader.poll(1_000_000_000).stream()
-                .filter(Command.Keep.class::isInstance)
+                .filter(NoticeCommand.Keep.class::isInstance)
                 .toList();
         assertThat(kept).hasSize(1);
         story.apply(kept.getFirst());

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.WinSearch;
@@ -25,13 +27,13 @@ import org.tamberlane.escrow.wire.WireWriter;
 class ZoneTest {
     private static final String NEW_YORK = "America/New_York";
 
-    private static Command.Edit edit(String id, String zone) {
+    private static EditCommand.Edit edit(String id, String zone) {
         var write = new CampaignWrite(Story.campaign(id, 10, null, zone, null, null), CampaignWrite.ANY_VERSION);
-        return new Command.Edit("dana", List.of(write));
+        return new EditCommand.Edit("dana", List.of(write));
     }
 
     private static Command wall(Instant time) {
-        return new Command.WallTime("a", time.toEpochMilli(), List.of("a"));
+        return new TimeCommand.WallTime("a", time.toEpochMilli(), List.of("a"));
     }
 
     private static Zone newYorkOnUtc(String edition) {
@@ -80,11 +82,11 @@ class ZoneTest {
         var story = new Story();
         story.apply(edit(Story.ID, NEW_YORK));
 
-        story.apply(new Command.LearnZones(List.of(newYorkOnUtc("2001a"))));
+        story.apply(new TimeCommand.LearnZones(List.of(newYorkOnUtc("2001a"))));
         story.wall("2027-01-05T05:00:00Z");
         assertThat(endOfToday(story)).isEqualTo("2027-01-06T05:00:00Z");
 
-        story.apply(new Command.LearnZones(List.of(newYorkOnUtc("2999a"))));
+        story.apply(new TimeCommand.LearnZones(List.of(newYorkOnUtc("2999a"))));
         assertThat(endOfToday(story)).isEqualTo("2027-01-06T05:00:00Z");
         story.wall("2027-01-06T05:00:00Z");
         assertThat(endOfToday(story)).isEqualTo("2027-01-07T00:00:00Z");
@@ -93,7 +95,7 @@ class ZoneTest {
     @Test
     void aLeaderWithNewerRulesLogsThemOnce() {
         var story = new Story();
-        story.apply(new Command.Edit("dana", edit(Story.ID, NEW_YORK).writes(), List.of(newYorkOnUtc("2001a"))));
+        story.apply(new EditCommand.Edit("dana", edit(Story.ID, NEW_YORK).writes(), List.of(newYorkOnUtc("2001a"))));
         var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         List<Command> logged = new ArrayList<>();
 
@@ -103,7 +105,7 @@ class ZoneTest {
             logged.addAll(entry);
         }
 
-        assertThat(logged).filteredOn(Command.LearnZones.class::isInstance).hasSize(1);
+        assertThat(logged).filteredOn(TimeCommand.LearnZones.class::isInstance).hasSize(1);
         story.wall("2027-01-05T06:00:00Z");
         assertThat(endOfToday(story)).isEqualTo("2027-01-06T05:00:00Z");
     }

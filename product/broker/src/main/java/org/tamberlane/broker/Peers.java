@@ -6,7 +6,7 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;

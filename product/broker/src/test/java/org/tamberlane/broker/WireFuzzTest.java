@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.Wire;
 
 /** Any frame from a peer is either refused as malformed or read as a message that survives being passed on. */
 public final class WireFuzzTest {

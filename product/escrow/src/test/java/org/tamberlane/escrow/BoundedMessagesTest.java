@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Report;
 
 /** No message grows with the number of campaigns, and a doubt about a broker costs little. */

@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.escrow.message.Report;
 
 /** What a broker tells the ledger, and when. */
@@ -19,7 +21,7 @@ class BrokerReportsTest {
         bidEachSecond(20);
         Set<Report> reports = new HashSet<>();
         rig.lost = hop -> {
-            if (hop.withLedger() && hop.message() instanceof Message.Renewal renewal) {
+            if (hop.withLedger() && hop.message() instanceof LeaseMessage.Renewal renewal) {
                 reports.addAll(renewal.reports());
             }
             return false;
@@ -41,9 +43,9 @@ class BrokerReportsTest {
 
     @Test
     void aNewLeaderIsAskedForAPermitAtOnce() {
-        List<Message.PermitVote> votes = new ArrayList<>();
-        rig.lost =
-                hop -> hop.broker().equals("a") && hop.message() instanceof Message.PermitVote vote && votes.add(vote);
+        List<QuorumMessage.PermitVote> votes = new ArrayList<>();
+        rig.lost = hop ->
+                hop.broker().equals("a") && hop.message() instanceof QuorumMessage.PermitVote vote && votes.add(vote);
         rig.term++;
         rig.run(200);
         List<Message> sent = new ArrayList<>();
@@ -51,7 +53,7 @@ class BrokerReportsTest {
 
         rig.brokers.get("a").fromLedger("ledger", votes.getLast(), rig.nowNanos);
 
-        assertThat(sent).singleElement().isInstanceOf(Message.Renewal.class);
+        assertThat(sent).singleElement().isInstanceOf(LeaseMessage.Renewal.class);
     }
 
     private void bidEachSecond(int seconds) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Standing;
@@ -60,7 +62,7 @@ class LeasingTest {
     void aWalletIsSettledUnlessItHasReportsQueuedOrABrokerToLeave() {
         rig.wallet.receive(
                 "a",
-                new Message.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
+                new DefinitionMessage.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
                 rig.nowNanos);
         assertThat(rig.wallet.isSettled(rig.nowNanos)).isTrue();
 
@@ -96,7 +98,7 @@ class LeasingTest {
         Broker broker = rig.brokers.get("b");
         int before = broker.bidderLeases();
         for (int open = 0; open < 1_200; open++) {
-            broker.fromBidder("crowd", new Message.Open(0, open % 600, "crowd", "here"), rig.nowNanos);
+            broker.fromBidder("crowd", new LeaseMessage.Open(0, open % 600, "crowd", "here"), rig.nowNanos);
         }
         assertThat(broker.bidderLeases() - before).isEqualTo(600);
     }
@@ -104,7 +106,7 @@ class LeasingTest {
     @Test
     void standingMoneyComesWithNoReport() {
         rig.lost = hop -> !hop.withLedger()
-                && hop.message() instanceof Message.Renewal renewal
+                && hop.message() instanceof LeaseMessage.Renewal renewal
                 && !renewal.reports().isEmpty();
         rig.listMore(40_000);
         rig.run(3_000);
@@ -127,7 +129,7 @@ class LeasingTest {
 
     @Test
     void aGrantInAGenerationThatTheBidderNeverSawGoesBack() {
-        rig.lost = hop -> !hop.withLedger() && hop.message() instanceof Message.Reply;
+        rig.lost = hop -> !hop.withLedger() && hop.message() instanceof LeaseMessage.Reply;
         rig.list(2, true);
         rig.run(500);
         rig.list(3, false);
@@ -147,7 +149,7 @@ class LeasingTest {
         assertThat(broker.status(rig.nowNanos).getFirst().takesBidders()).isFalse();
         broker.fromLedger(
                 "ledger",
-                new Message.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
+                new DefinitionMessage.Definitions(0, 0, List.of(new Definition(Rig.REVISION, 0, new byte[0]))),
                 rig.nowNanos);
         rig.run(10);
         assertThat(broker.status(rig.nowNanos).getFirst().takesBidders()).isTrue();
@@ -157,10 +159,10 @@ class LeasingTest {
     void aBidderWaitsLongerWhileEveryBrokerIsSlow() {
         List<Message> opened = new ArrayList<>();
         rig.lost = hop -> {
-            if (!hop.withLedger() && hop.message() instanceof Message.Opened) {
+            if (!hop.withLedger() && hop.message() instanceof LeaseMessage.Opened) {
                 opened.add(hop.message());
             }
-            return !hop.withLedger() && hop.message() instanceof Message.Reply;
+            return !hop.withLedger() && hop.message() instanceof LeaseMessage.Reply;
         };
         rig.run(20_000);
         // Four at first, and then one in three seconds. With no patience it is one a second.
@@ -176,7 +178,7 @@ class LeasingTest {
         rig.run(1_000);
         List<Message> renewals = new ArrayList<>();
         rig.lost = hop -> !hop.withLedger()
-                && hop.message() instanceof Message.Renewal renewal
+                && hop.message() instanceof LeaseMessage.Renewal renewal
                 && !renewal.reports().isEmpty()
                 && renewals.add(renewal);
         assertThat(rig.bid(1)).isTrue();
@@ -217,11 +219,11 @@ class LeasingTest {
         rig.listStanding(1, Standing.MOST_BIDS);
         rig.run(1_000);
         rig.lost = hop -> {
-            if (hop.withLedger() || !(hop.message() instanceof Message.Renewal renewal)) {
+            if (hop.withLedger() || !(hop.message() instanceof LeaseMessage.Renewal renewal)) {
                 return false;
             }
             // A copy without the reports comes first, so the real one is outdated.
-            var copy = new Message.Renewal(
+            var copy = new LeaseMessage.Renewal(
                     renewal.shard(),
                     renewal.lease(),
                     renewal.sequence(),
@@ -260,12 +262,12 @@ class LeasingTest {
         long first = rig.wallet.permit().lease();
         // Its broker was about to lose the ledger too, so its replies bring little time.
         rig.lost = hop -> {
-            if (!hop.withLedger() && hop.broker().equals("b") && hop.message() instanceof Message.Reply reply) {
+            if (!hop.withLedger() && hop.broker().equals("b") && hop.message() instanceof LeaseMessage.Reply reply) {
                 PermitTerms given = reply.permit();
                 var low = new PermitTerms(100_000_000, given.stampMillis(), given.loggedStampMillis(), List.of());
                 rig.wallet.receive(
                         "b",
-                        new Message.Reply(
+                        new LeaseMessage.Reply(
                                 0,
                                 reply.lease(),
                                 reply.sequence(),
@@ -332,7 +334,7 @@ class LeasingTest {
 
     @Test
     void aRecallWhoseFirstRepliesAreLostStillArrives() {
-        rig.lost = hop -> hop.message() instanceof Message.Reply;
+        rig.lost = hop -> hop.message() instanceof LeaseMessage.Reply;
         rig.list(2, false);
         rig.run(400);
         rig.lost = hop -> false;
@@ -387,7 +389,7 @@ class LeasingTest {
         while (!rig.wallet.broker().equals("a")) {
             rig.run(10);
         }
-        rig.lost = hop -> hop.withLedger() && hop.message() instanceof Message.Renewal;
+        rig.lost = hop -> hop.withLedger() && hop.message() instanceof LeaseMessage.Renewal;
         for (int millis = 0; millis < 8_000; millis += 10) {
             if (millis == 3_800) {
                 rig.term++;
@@ -442,7 +444,7 @@ class LeasingTest {
     @ValueSource(ints = {60, 120})
     void aBidderThatWakesWaitsAsLongAsItsBrokerUsuallyTakes(int replyMillis) {
         long opened = rig.brokers.get("b").openedLeases();
-        rig.delayMillis = hop -> !hop.withLedger() && hop.message() instanceof Message.Reply ? replyMillis : 0;
+        rig.delayMillis = hop -> !hop.withLedger() && hop.message() instanceof LeaseMessage.Reply ? replyMillis : 0;
         rig.run(3_000);
         rig.stallWallet(1_000);
         rig.run(1_000);
@@ -540,7 +542,7 @@ class LeasingTest {
     void leasesThatWereNeverUsedExpireAllAtOnce() {
         var broker = rig.brokers.get("b");
         for (int nonce = 0; nonce < 5_000; nonce++) {
-            broker.fromBidder("deaf", new Message.Open(0, nonce, "deaf", "here"), rig.nowNanos);
+            broker.fromBidder("deaf", new LeaseMessage.Open(0, nonce, "deaf", "here"), rig.nowNanos);
         }
         assertThat(broker.bidderLeases()).isGreaterThanOrEqualTo(5_000);
         rig.run(Terms.LEASE_MILLIS + 20);
@@ -568,7 +570,7 @@ class LeasingTest {
         rig.run(Terms.LEASE_MILLIS + 500);
         long healedNanos = rig.nowNanos;
         rig.lost = hop -> hop.withLedger()
-                && hop.message() instanceof Message.Opened
+                && hop.message() instanceof LeaseMessage.Opened
                 && rig.nowNanos - healedNanos < (hop.broker().equals("a") ? 1_000 : 400) * Terms.NANOS_PER_MILLI;
 
         rig.run(1_900);

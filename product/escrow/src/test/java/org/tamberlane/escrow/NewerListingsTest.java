@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.Report;
 
 /** A bidder that has moved may have seen newer listings than its broker, which cannot catch up during an election. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
@@ -503,10 +504,10 @@ class QuorumTest {
     }
 
     private void send(String from, String to, Message message) {
-        if (message instanceof Message.PermitVote vote && carries.test(from, to)) {
+        if (message instanceof QuorumMessage.PermitVote vote && carries.test(from, to)) {
             inFlight.add(() -> poll.hear(from, vote, nowNanos));
         } else if (replicas.containsKey(to) && carries.test(from, to)) {
-            long delayMillis = message instanceof Message.HoldNoted ? noteDelayMillis : 0;
+            long delayMillis = message instanceof QuorumMessage.HoldNoted ? noteDelayMillis : 0;
             deliverAt(nowNanos + delayMillis * MILLI, () -> replicas.get(to).receive(from, message, nowNanos));
         }
     }
@@ -527,12 +528,14 @@ class QuorumTest {
             for (int due = inFlight.size(); due > 0; due--) {
                 inFlight.remove().run();
             }
-            Message.PermitQuery query = poll.ask(applied, nowNanos);
+            QuorumMessage.PermitQuery query = poll.ask(applied, nowNanos);
             if (query != null) {
                 queries++;
                 replicas.keySet()
                         .forEach(name -> send(
-                                BROKER, name, new Message.PermitQuery(0, query.id(), query.applied(), takesStops)));
+                                BROKER,
+                                name,
+                                new QuorumMessage.PermitQuery(0, query.id(), query.applied(), takesStops)));
                 if (ticksWithQueries) {
                     replicas.values().forEach(replica -> replica.tick(nowNanos));
                 }

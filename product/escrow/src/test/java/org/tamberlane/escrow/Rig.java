@@ -13,6 +13,7 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
@@ -220,11 +221,11 @@ final class Rig implements Wallet.Listener {
     public void worthTrying(int campaign) {}
 
     private void answer(String broker, Message message) {
-        if (message instanceof Message.Open open) {
+        if (message instanceof LeaseMessage.Open open) {
             long id = leases.size() + 1L;
             leases.put(id, new LedgerLease(ledgerMillis));
-            toBroker(broker, new Message.Opened(0, open.nonce(), id));
-        } else if (message instanceof Message.Renewal renewal) {
+            toBroker(broker, new LeaseMessage.Opened(0, open.nonce(), id));
+        } else if (message instanceof LeaseMessage.Renewal renewal) {
             LedgerLease lease = leases.get(renewal.lease());
             List<Grant> granted = lease.renew(
                     renewal,
@@ -232,7 +233,7 @@ final class Rig implements Wallet.Listener {
                     report -> grants
                             && report.generation()
                                     == listings.get(report.campaign()).generation());
-            List<Listing> page = listings.page(renewal.listingsSeen(), Message.Reply.MOST_LISTINGS, _ -> 1);
+            List<Listing> page = listings.page(renewal.listingsSeen(), LeaseMessage.Reply.MOST_LISTINGS, _ -> 1);
             var permit = new PermitTerms(
                     Long.MAX_VALUE,
                     ledgerMillis + Terms.BROKER_PERMIT_MILLIS,
@@ -242,8 +243,8 @@ final class Rig implements Wallet.Listener {
             toBroker(
                     broker,
                     lease.hasEnded()
-                            ? new Message.Ended(0, renewal.lease())
-                            : new Message.Reply(
+                            ? new LeaseMessage.Ended(0, renewal.lease())
+                            : new LeaseMessage.Reply(
                                             0,
                                             renewal.lease(),
                                             renewal.sequence(),

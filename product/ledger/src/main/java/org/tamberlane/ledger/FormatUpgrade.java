@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -57,7 +57,7 @@ record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplie
         }
         for (HostedShard shard : shards) {
             if (shard.books().format() < newest) {
-                var _ = shard.submit(new Command.Upgrade(newest));
+                var _ = shard.submit(new EpochCommand.Upgrade(newest));
                 shard.catchUp();
             }
         }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.consensus.gate.Origin;
-import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.ledger.link.Inbound;
 import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.shard.HostedShard;
@@ -37,7 +37,7 @@ class FailedAnswerTest {
             leader.start(failure::complete);
             try {
                 await().atMost(PATIENCE).until(() -> {
-                    leader.receive(broker.peer(), new Message.Open(0, 1, "broker", "r"));
+                    leader.receive(broker.peer(), new LeaseMessage.Open(0, 1, "broker", "r"));
                     return broker.hasFailed.get();
                 });
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.ledger.backup.Backup;
 
@@ -137,7 +137,7 @@ class OtherHistoryTest {
             fleet.through(name, "vouch", name);
         }
         fleet.awaitReady("a", "b");
-        var read = new Command.Edit("test", List.of(CampaignWrite.read("any")));
+        var read = new EditCommand.Edit("test", List.of(CampaignWrite.read("any")));
 
         await().atMost(TestFleet.PATIENCE)
                 .untilAsserted(

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
@@ -28,7 +29,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 
 /** What each certificate can do to the books through a ledger node's link port. A bidder's gets no link at all. */
 class RolesTest {
-    private static final Command STOP = new Command.Switch(Command.Switch.Scope.EVERYTHING, "", true);
+    private static final Command STOP = new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", true);
 
     @Test
     void onlyALedgerNodeSubmitsCommandsAndOnlySoundOnesReachTheLog(@TempDir Path folder) throws Exception {
@@ -57,7 +58,8 @@ class RolesTest {
         Money dollar = Money.parse("1");
         var offer = new Offer("sale", dollar, ZoneId.of("Asia/Tokyo"), null, null, Targeting.EVERYTHING, List.of());
         var campaign = new Campaign(offer, "acme", Campaign.Status.ACTIVE, dollar, null, Campaign.Pacing.ASAP, 0);
-        return new Command.Edit("admin", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)), List.of());
+        return new EditCommand.Edit(
+                "admin", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)), List.of());
     }
 
     private static boolean isBidding(TestFleet fleet) throws Exception {

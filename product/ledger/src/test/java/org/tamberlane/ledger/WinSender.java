@@ -11,10 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Link;
@@ -63,14 +65,14 @@ final class WinSender implements LinkListener, AutoCloseable {
                         Bid.NO_SOURCE))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, COST_NANO_USD, 0))
                 .toList();
-        repeat(new Message.Notices(shard, batch, wins), () -> receiptsByBatch.containsKey(batch));
+        repeat(new NoticeMessage.Notices(shard, batch, wins), () -> receiptsByBatch.containsKey(batch));
         assertThat(receiptsByBatch.get(batch)).containsOnly(Receipt.SAVED);
     }
 
     /** A bid carries the epoch of its lease's replies. */
     private long firstEpoch(int shard) {
         if (!firstEpochByShard.containsKey(shard)) {
-            repeat(new Message.Open(shard, KEY, "broker", "east"), () -> firstEpochByShard.containsKey(shard));
+            repeat(new LeaseMessage.Open(shard, KEY, "broker", "east"), () -> firstEpochByShard.containsKey(shard));
         }
         return firstEpochByShard.get(shard);
     }
@@ -94,20 +96,20 @@ final class WinSender implements LinkListener, AutoCloseable {
     @Override
     public void received(Link link, byte[] frame) {
         switch (Wire.decode(frame)) {
-            case Message.Receipts receipts -> receiptsByBatch.put(receipts.batch(), receipts.receipts());
-            case Message.Opened opened ->
-                link.send(Wire.encode(new Message.Renewal(
+            case NoticeMessage.Receipts receipts -> receiptsByBatch.put(receipts.batch(), receipts.receipts());
+            case LeaseMessage.Opened opened ->
+                link.send(Wire.encode(new LeaseMessage.Renewal(
                         opened.shard(),
                         opened.lease(),
                         1,
                         0,
                         0,
                         false,
-                        Message.Renewal.NO_WATERMARK,
+                        LeaseMessage.Renewal.NO_WATERMARK,
                         List.of(),
                         KEY,
                         0)));
-            case Message.Reply reply ->
+            case LeaseMessage.Reply reply ->
                 firstEpochByShard.putIfAbsent(reply.shard(), reply.terms().epoch());
             default -> {}
         }

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.LeaseMessage;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.MatchCounts.End;
 
@@ -100,7 +100,7 @@ class StatusTest {
     @Test
     void aStatusFrameCannotBeTakenForALeaseMessage() {
         assertThat(new StatusFrame(List.of(), List.of()).encode()[0])
-                .isNotEqualTo(Wire.encode(new Message.Ended(0, 1))[0]);
+                .isNotEqualTo(Wire.encode(new LeaseMessage.Ended(0, 1))[0]);
     }
 
     @Test

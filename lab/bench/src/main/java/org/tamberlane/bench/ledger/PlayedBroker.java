@@ -7,10 +7,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
 
@@ -32,11 +34,11 @@ final class PlayedBroker implements LinkListener {
     record Share(int shard, double winsPerSecond, double lossesPerSecond, int mostWaiting) {}
 
     private static final class Batch {
-        final Message.Notices message;
+        final NoticeMessage.Notices message;
         final long firstSentNanos;
         long sentNanos;
 
-        Batch(Message.Notices message, long nowNanos) {
+        Batch(NoticeMessage.Notices message, long nowNanos) {
             this.message = message;
             firstSentNanos = nowNanos;
             sentNanos = nowNanos;
@@ -73,17 +75,17 @@ final class PlayedBroker implements LinkListener {
     @Override
     public void opened(Link opened) {
         link = opened;
-        send(new Message.Open(share.shard, key, "played", "played"));
+        send(new LeaseMessage.Open(share.shard, key, "played", "played"));
     }
 
     @Override
     public void received(Link from, byte[] frame) {
         long nowNanos = System.nanoTime();
         switch (Wire.decode(frame)) {
-            case Message.Opened opened
+            case LeaseMessage.Opened opened
             when lease == null -> lease = new PlayedLease(share.shard, opened.lease(), key, nowNanos);
-            case Message.Reply reply when lease != null -> lease.hear(reply, nowNanos);
-            case Message.Receipts receipts
+            case LeaseMessage.Reply reply when lease != null -> lease.hear(reply, nowNanos);
+            case NoticeMessage.Receipts receipts
             when unanswered.containsKey(receipts.batch()) -> count(unanswered.remove(receipts.batch()), nowNanos);
             default -> {}
         }
@@ -114,7 +116,7 @@ final class PlayedBroker implements LinkListener {
         for (int left = (int) due; left > 0 && waiting < share.mostWaiting && !stopped; left -= MOST_IN_A_BATCH) {
             List<Notice> notices = from.notices(kind, Math.min(left, MOST_IN_A_BATCH), nowNanos);
             if (!notices.isEmpty()) {
-                var batch = new Batch(new Message.Notices(share.shard, ++lastBatch, notices), nowNanos);
+                var batch = new Batch(new NoticeMessage.Notices(share.shard, ++lastBatch, notices), nowNanos);
                 unanswered.put(lastBatch, batch);
                 changeWaiting(notices.size());
                 send(batch.message);

@@ -16,10 +16,10 @@ import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.LeaseMessage.Opened;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
-import org.tamberlane.escrow.message.Message.Opened;
-import org.tamberlane.escrow.message.Message.Renewal;
-import org.tamberlane.escrow.message.Message.Reply;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.table.Rows;
 

@@ -1,6 +1,8 @@
 package org.tamberlane.delivery.market;
 
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.Observer;
@@ -19,15 +21,16 @@ public final class LeaseTraffic implements Observer {
 
     @Override
     public void said(Node from, Node to, Message message) {
-        if (message instanceof Message.Notices
-                || message instanceof Message.Receipts
-                || message instanceof Message.BidsSent) {
+        if (message instanceof NoticeMessage.Notices
+                || message instanceof NoticeMessage.Receipts
+                || message instanceof NoticeMessage.BidsSent) {
             return;
         }
         messages++;
         int entries = switch (message) {
-            case Message.Renewal renewal -> renewal.reports().size();
-            case Message.Reply reply -> reply.grants().size() + reply.listings().size();
+            case LeaseMessage.Renewal renewal -> renewal.reports().size();
+            case LeaseMessage.Reply reply ->
+                reply.grants().size() + reply.listings().size();
             default -> 0;
         };
         if (from instanceof BidderNode || to instanceof BidderNode) {

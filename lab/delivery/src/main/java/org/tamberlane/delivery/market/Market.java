@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.tamberlane.audit.reference.CentralCounter;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.pacing.Plan;
@@ -67,7 +67,7 @@ public final class Market {
             reference.setBudget(line.number, line.budgetNanoUsd);
             writes.add(new CampaignWrite(line.toCampaign(), line.version++));
         }
-        shard().submit(new Command.Edit("delivery", writes));
+        shard().submit(new EditCommand.Edit("delivery", writes));
     }
 
     /** Lets the fleet run without traffic. */

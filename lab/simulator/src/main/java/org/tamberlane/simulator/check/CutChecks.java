@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -36,7 +37,7 @@ final class CutChecks {
 
         boolean allows(CampaignModel model, CampaignModel.DayModel day) {
             if (campaign == null) {
-                return !((Command.Switch) command).stopped();
+                return !((EditCommand.Switch) command).stopped();
             }
             Money total = campaign.totalBudget();
             return campaign.status() == Campaign.Status.ACTIVE
@@ -58,7 +59,7 @@ final class CutChecks {
     }
 
     void arrived(LedgerNode node, int shard, Command command, EditChecks edits) {
-        Campaign campaign = command instanceof Command.Edit edit ? edits.outcomeOf(edit) : null;
+        Campaign campaign = command instanceof EditCommand.Edit edit ? edits.outcomeOf(edit) : null;
         var arrival = new Arrival(node, command, campaign, scheduler.millis());
         unanswered.add(arrival);
         if (edits.isSuperseded(command)) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -30,13 +31,13 @@ final class EditChecks {
 
     /** Whether the command has committed, and so has a later one about the same thing. */
     boolean isSuperseded(Command command) {
-        long key = command instanceof Command.Edit edit ? edit.key() : ((Command.Switch) command).key();
+        long key = command instanceof EditCommand.Edit edit ? edit.key() : ((EditCommand.Switch) command).key();
         String subject = subjectByKey.get(key);
         return subject != null && !Objects.equals(newestKeyBySubject.get(subject), key);
     }
 
     /** What the edit would make of its campaign now. */
-    Campaign outcomeOf(Command.Edit edit) {
+    Campaign outcomeOf(EditCommand.Edit edit) {
         CampaignWrite write = edit.writes().getFirst();
         Campaign sent = write.campaign().unpack();
         Merge merge = write.merge();
@@ -54,7 +55,7 @@ final class EditChecks {
     }
 
     /** Returns the campaign as it now stands. */
-    Campaign committed(Command.Edit edit) {
+    Campaign committed(EditCommand.Edit edit) {
         CampaignWrite write = edit.writes().getFirst();
         String id = write.campaign().id();
         if (isNew(edit, edit.key(), id)) {
@@ -65,7 +66,7 @@ final class EditChecks {
     }
 
     /** Returns whether bidding is now stopped. */
-    boolean committed(Command.Switch flip) {
+    boolean committed(EditCommand.Switch flip) {
         if (isNew(flip, flip.key(), STOP_SWITCH)) {
             stopped = flip.stopped();
         }

@@ -11,14 +11,18 @@ import java.util.Objects;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.check.CampaignModel.DayModel;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -91,14 +95,14 @@ public final class ExchangeBooks implements Observer {
         for (int i = 0; i < entry.size(); i++) {
             Result result = results.get(i);
             switch (entry.get(i)) {
-                case Command.Edit edit -> edit(shard, edits.get(shard).committed(edit), now);
-                case Command.WallTime report -> returns.reported(shard, report);
-                case Command.Switch flip ->
+                case EditCommand.Edit edit -> edit(shard, edits.get(shard).committed(edit), now);
+                case TimeCommand.WallTime report -> returns.reported(shard, report);
+                case EditCommand.Switch flip ->
                     bidding.get(shard).set(edits.get(shard).committed(flip) ? 0 : 1, now);
-                case Command.Settle settle
+                case NoticeCommand.Settle settle
                 when result instanceof Result.Answer(var _, Receipts answer) ->
                     winChecks.settled(settle.notices().notices(), answer.receipts(), rows);
-                case Command.Settle settle ->
+                case NoticeCommand.Settle settle ->
                     winChecks.leftUnanswered(settle.notices().notices(), rows);
                 default -> {}
             }
@@ -106,7 +110,8 @@ public final class ExchangeBooks implements Observer {
         if (!rows.isEmpty()) {
             throw new Violation("the win log has a row too many: %s", rows.peek());
         }
-        if (entry.stream().anyMatch(command -> command instanceof Command.Edit || command instanceof Command.Switch)) {
+        if (entry.stream()
+                .anyMatch(command -> command instanceof EditCommand.Edit || command instanceof EditCommand.Switch)) {
             edits.get(shard).compare(books);
         }
         returns.check(shard, books);
@@ -133,9 +138,9 @@ public final class ExchangeBooks implements Observer {
 
     @Override
     public void said(Node from, Node to, Message message) {
-        if (message instanceof Message.Claims claims && from instanceof BidderNode bidder) {
+        if (message instanceof NoticeMessage.Claims claims && from instanceof BidderNode bidder) {
             taken.claimed(bidder, claims);
-        } else if (message instanceof Message.Notices batch && from instanceof BidderNode bidder) {
+        } else if (message instanceof NoticeMessage.Notices batch && from instanceof BidderNode bidder) {
             batch.notices().stream().filter(ExchangeBooks::isWin).forEach(win -> taken.stillHeld(bidder, win));
         }
     }

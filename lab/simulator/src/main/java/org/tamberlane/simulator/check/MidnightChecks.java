@@ -11,6 +11,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -54,7 +55,7 @@ public final class MidnightChecks implements Observer {
 
     @Override
     public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
-        boolean toldTime = entry.stream().anyMatch(Command.WallTime.class::isInstance);
+        boolean toldTime = entry.stream().anyMatch(TimeCommand.WallTime.class::isInstance);
         for (CampaignBook book : books.state().campaigns()) {
             String zone = book.terms().zoneName();
             Dates dates = byCampaign.computeIfAbsent(book.terms().id(), _ -> new Dates(ZoneId.of(zone)));

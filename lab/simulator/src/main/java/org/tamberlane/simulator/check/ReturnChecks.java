@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.simulator.check.Tally.Figure;
 
@@ -41,7 +41,7 @@ public final class ReturnChecks {
                 .orElse(0);
     }
 
-    void reported(int shard, Command.WallTime report) {
+    void reported(int shard, TimeCommand.WallTime report) {
         windows(shard).reported(report);
     }
 

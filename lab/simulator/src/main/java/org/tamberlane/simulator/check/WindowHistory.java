@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.books.BooksSettings;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.BrokerLease;
 
 /** The win windows that have been in force on one shard, and the most that each lease held under each. */
@@ -35,7 +35,7 @@ final class WindowHistory {
     private long lastSeenMillis;
 
     /** A window may be in force once most replicas' files have it, if only for part of one entry. */
-    void reported(Command.WallTime report) {
+    void reported(TimeCommand.WallTime report) {
         BooksSettings settings = report.settings();
         if (settings == null) {
             return;

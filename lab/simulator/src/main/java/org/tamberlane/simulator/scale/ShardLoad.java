@@ -13,6 +13,10 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Money;
@@ -20,10 +24,10 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Report;
 
 /**
@@ -66,14 +70,14 @@ final class ShardLoad {
 
     /** Creates the campaigns and leases their money out. */
     void setUp() {
-        apply(new Command.WallTime("only", WALL_MILLIS, List.of("only")));
+        apply(new TimeCommand.WallTime("only", WALL_MILLIS, List.of("only")));
         for (int broker = 0; broker < BROKERS; broker++) {
-            apply(new Command.OpenLease("broker", new Open(0, 0, "broker-" + broker, "region")));
+            apply(new LeaseCommand.OpenLease("broker", new Open(0, 0, "broker-" + broker, "region")));
         }
         for (int first = 0; first < campaigns; first += BATCH) {
             int[] numbers =
                     IntStream.range(first, Math.min(campaigns, first + BATCH)).toArray();
-            apply(new Command.Edit(
+            apply(new EditCommand.Edit(
                     "import",
                     Arrays.stream(numbers).mapToObj(ShardLoad::campaign).toList()));
             for (int broker = 0; broker < BROKERS; broker++) {
@@ -123,8 +127,8 @@ final class ShardLoad {
             stampMillis = Math.max(stampMillis, now + Terms.PERMIT_MILLIS - 200);
         }
         return CommandCodec.encode(List.of(
-                new Command.Step(now, 1_000 / ENTRIES_PER_SECOND),
-                new Command.Settle("broker", new Notices(0, entries, wins)),
+                new TimeCommand.Step(now, 1_000 / ENTRIES_PER_SECOND),
+                new NoticeCommand.Settle("broker", new Notices(0, entries, wins)),
                 renewal(broker, reported)));
     }
 
@@ -138,7 +142,7 @@ final class ShardLoad {
             allotments.add(new Allotment(number, 1, wanted, Long.MAX_VALUE));
         }
         long sequence = ++renewals[broker];
-        return new Command.Renew(
+        return new LeaseCommand.Renew(
                 "broker",
                 new Renewal(0, broker + 1, sequence, sequence - 1, Long.MAX_VALUE, false, reports),
                 allotments);

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
@@ -41,7 +41,7 @@ final class BadEdits {
                 var write = new CampaignWrite(campaign("Europe/Oslo"), CampaignWrite.ANY_VERSION);
                 requireRefusal(
                         "a time zone without rules",
-                        CommandCodec.encode(List.of(new Command.Edit("simulator", List.of(write), List.of()))));
+                        CommandCodec.encode(List.of(new EditCommand.Edit("simulator", List.of(write), List.of()))));
             }
             case 3 -> {
                 byte[] whole = entry(sound);
@@ -54,7 +54,7 @@ final class BadEdits {
     /** Damage may leave a sound edit, which may be applied. */
     private void logDamaged(byte[] entry) {
         try {
-            if (!CommandCodec.decode(entry).commands().stream().allMatch(Command.Edit.class::isInstance)) {
+            if (!CommandCodec.decode(entry).commands().stream().allMatch(EditCommand.Edit.class::isInstance)) {
                 return;
             }
         } catch (NewerFormatException _) {
@@ -90,7 +90,7 @@ final class BadEdits {
 
     private static byte[] entry(Campaign campaign) {
         return CommandCodec.encode(List.of(
-                new Command.Edit("simulator", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)))));
+                new EditCommand.Edit("simulator", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)))));
     }
 
     private static Campaign campaign(String zone) {

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tamberlane.books.BooksSettings;
-import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.LeaseMessage;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.check.TimeChecks;
 import org.tamberlane.simulator.world.BidderNode;
@@ -126,7 +127,7 @@ final class Faults {
             }
             case TURN_AWAY_RENEWALS -> {
                 Node broker = dice.pick(world.brokers());
-                filter((_, to, message) -> message instanceof Message.Reply && to.equals(broker), millis);
+                filter((_, to, message) -> message instanceof LeaseMessage.Reply && to.equals(broker), millis);
                 return "on their way back to " + broker;
             }
             case RESTART_LEDGER -> {
@@ -233,9 +234,9 @@ final class Faults {
         Node bidder = dice.pick(world.bidders());
         int where = dice.count(0, 3);
         Network.Filter filter = switch (where) {
-            case 0 -> (_, to, message) -> message instanceof Message.Receipts && to.equals(bidder);
-            case 1 -> (_, to, message) -> message instanceof Message.Notices && to instanceof LedgerNode;
-            default -> (from, _, message) -> message instanceof Message.Notices && from.equals(bidder);
+            case 0 -> (_, to, message) -> message instanceof NoticeMessage.Receipts && to.equals(bidder);
+            case 1 -> (_, to, message) -> message instanceof NoticeMessage.Notices && to instanceof LedgerNode;
+            default -> (from, _, message) -> message instanceof NoticeMessage.Notices && from.equals(bidder);
         };
         filter(filter, millis);
         return where == 1 ? "at the ledger" : (where == 0 ? "on their way back to " : "from ") + bidder;

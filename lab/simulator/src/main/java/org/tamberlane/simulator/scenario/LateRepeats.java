@@ -8,6 +8,7 @@ import java.util.Set;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.simulator.world.LedgerNode;
 import org.tamberlane.simulator.world.Observer;
@@ -30,9 +31,9 @@ final class LateRepeats implements Observer {
     @Override
     public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
         for (Command command : entry) {
-            if (command instanceof Command.Edit edit && keys.add(edit.key())) {
+            if (command instanceof EditCommand.Edit edit && keys.add(edit.key())) {
                 replace(shard, edit.writes().getFirst().campaign().id(), edit);
-            } else if (command instanceof Command.Switch flip && keys.add(flip.key())) {
+            } else if (command instanceof EditCommand.Switch flip && keys.add(flip.key())) {
                 replace(shard, "the switch of shard " + shard, flip);
             }
         }

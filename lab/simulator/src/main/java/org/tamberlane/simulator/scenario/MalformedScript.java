@@ -15,8 +15,9 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
@@ -68,7 +69,7 @@ final class MalformedScript extends Script implements Observer {
         scheduler.every(0, 5_000, store::capture);
         // Then there are claims and forwarded wins to damage too.
         Node behind = world.bidders().getFirst();
-        world.network().addFilter((_, to, message) -> message instanceof Message.Receipts && to.equals(behind));
+        world.network().addFilter((_, to, message) -> message instanceof NoticeMessage.Receipts && to.equals(behind));
         damageRate = 1.0 / dice.spread(2, 50);
         var badEdits = new BadEdits(store, dice, this::damage);
         for (int left = dice.count(10, 40); left > 0; left--) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.simulator.world.LedgerNode;
 import org.tamberlane.simulator.world.Node;
@@ -47,7 +48,7 @@ final class Operator implements Observer {
     void put(Campaign campaign) {
         var subject = new Subject(world.shardOf(campaign.id()).number(), campaign.id());
         // While a call is under way, there is no telling what a patch would have to change.
-        Optional<Command.Edit> patch =
+        Optional<EditCommand.Edit> patch =
                 patches == null || calls.containsKey(subject) ? Optional.empty() : patches.toMake(campaign);
         send(subject, patch.orElseGet(() -> World.put(campaign)).withKey(++lastKey));
     }
@@ -56,7 +57,7 @@ final class Operator implements Observer {
         for (ShardLog shard : world.shards()) {
             send(
                     new Subject(shard.number(), ""),
-                    new Command.Switch(Command.Switch.Scope.EVERYTHING, "", stopped, ++lastKey));
+                    new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", stopped, ++lastKey));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -25,7 +25,7 @@ final class Patches {
     }
 
     /** Empty if the campaign is new or unchanged, or if more changes than its status, budgets and price. */
-    Optional<Command.Edit> toMake(Campaign wanted) {
+    Optional<EditCommand.Edit> toMake(Campaign wanted) {
         Campaign stored = world.reports(wanted.id()).campaign(wanted.id()).orElse(null);
         if (stored == null) {
             return Optional.empty();
@@ -58,6 +58,8 @@ final class Patches {
         }
         CampaignWrite write = Merge.write(parts, PackedCampaign.of(read), PackedCampaign.of(patched));
         // One that can't be merged would be refused for its old reading.
-        return write.merge() == null ? Optional.empty() : Optional.of(new Command.Edit("simulator", List.of(write)));
+        return write.merge() == null
+                ? Optional.empty()
+                : Optional.of(new EditCommand.Edit("simulator", List.of(write)));
     }
 }

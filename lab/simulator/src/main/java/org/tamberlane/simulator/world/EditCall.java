@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.leader.HoldPlan;
@@ -79,8 +80,8 @@ final class EditCall {
 
     /** The admin API logs one that changes nothing as a read, but here it would be written. */
     private boolean mayUndoACut() {
-        if (!(command instanceof Command.Edit change)) {
-            return command instanceof Command.Switch turn && !turn.stopped();
+        if (!(command instanceof EditCommand.Edit change)) {
+            return command instanceof EditCommand.Switch turn && !turn.stopped();
         }
         return change.writes().stream().anyMatch(write -> {
             CampaignBook book = replica.log

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 
 /** Carries messages between any two nodes. */
 public final class Network {

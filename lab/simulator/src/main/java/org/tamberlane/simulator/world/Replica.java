@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.SteadyClock;
 import org.tamberlane.books.leader.WinSearch;
@@ -136,7 +137,7 @@ final class Replica {
         LedgerNode target = leaderInReach();
         if (target != null) {
             Objects.requireNonNull(target.replica(log.number()).leader)
-                    .report(new Command.WallTime(
+                    .report(new TimeCommand.WallTime(
                             node.name(),
                             wallClock.read(node.wallMillis(), node.clockNanos()),
                             log.members(),

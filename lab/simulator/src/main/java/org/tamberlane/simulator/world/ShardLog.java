@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.escrow.message.FeedPosition;
 
@@ -124,9 +127,9 @@ public final class ShardLog {
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
         for (Command command : entry) {
             busyUntilNanos += switch (command) {
-                case Command.Settle settle -> Work.nanos(settle.notices(), nanosPerNotice);
-                case Command.Renew renew -> Work.nanos(renew.renewal(), nanosPerNotice);
-                case Command.Keep keep -> Work.nanos(keep.claims(), nanosPerNotice);
+                case NoticeCommand.Settle settle -> Work.nanos(settle.notices(), nanosPerNotice);
+                case LeaseCommand.Renew renew -> Work.nanos(renew.renewal(), nanosPerNotice);
+                case NoticeCommand.Keep keep -> Work.nanos(keep.claims(), nanosPerNotice);
                 default -> 0;
             };
         }
@@ -179,7 +182,7 @@ public final class ShardLog {
             awaitsRestore = false;
             long nonce = new SplittableRandom(world.scheduler().millis()).nextLong(1, Long.MAX_VALUE);
             commit(List.of(
-                    new Command.Restore(medianWallMillis(), store.winLog().size(), nonce)));
+                    new EpochCommand.Restore(medianWallMillis(), store.winLog().size(), nonce)));
         }
         store.handOver();
         leader = elected;

@@ -1,6 +1,8 @@
 package org.tamberlane.simulator.world;
 
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.NoticeMessage;
 
 /** What a message costs a slow node to read, or a slow ledger to commit. A report is half a notice, and a claim a quarter. */
 final class Work {
@@ -8,9 +10,9 @@ final class Work {
 
     static long nanos(Message message, long nanosPerNotice) {
         return switch (message) {
-            case Message.Notices batch -> batch.notices().size() * nanosPerNotice;
-            case Message.Renewal renewal -> renewal.reports().size() * nanosPerNotice / 2;
-            case Message.Claims claims -> claims.size() * nanosPerNotice / 4;
+            case NoticeMessage.Notices batch -> batch.notices().size() * nanosPerNotice;
+            case LeaseMessage.Renewal renewal -> renewal.reports().size() * nanosPerNotice / 2;
+            case NoticeMessage.Claims claims -> claims.size() * nanosPerNotice / 4;
             default -> 0;
         };
     }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.report.Reports;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.Terms;
@@ -68,8 +68,8 @@ public final class World {
     }
 
     /** The command that creates or replaces a campaign. */
-    public static Command.Edit put(Campaign campaign) {
-        return new Command.Edit("simulator", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)));
+    public static EditCommand.Edit put(Campaign campaign) {
+        return new EditCommand.Edit("simulator", List.of(new CampaignWrite(campaign, CampaignWrite.ANY_VERSION)));
     }
 
     /** A report from a campaign's shard, as of its last commit. */

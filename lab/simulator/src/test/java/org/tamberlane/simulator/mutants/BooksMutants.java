@@ -8,7 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of midnight, of windows, of write-offs, of edits, and of how much the books keep. */
 final class BooksMutants {
     private static final String COMMAND_CHECK = "books/state/CommandCheck";
-    private static final String SHARD_STATE = "books/state/ShardState";
+    private static final String TIME = "books/state/TimeHandler";
     private static final String SHARED_DAYS = "books/state/SharedDays";
     private static final String TIMELINE = "books/state/Timeline";
     private static final String CHARGES = "books/state/Charges";
@@ -55,7 +55,7 @@ final class BooksMutants {
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "money waits for a longer window though it is reported under a shorter",
-                                new Edit(SHARD_STATE, "periods.holdUntilClosing(account, outlasting)", "{}"))
+                                new Edit(TIME, "periods.holdUntilClosing(account, outlasting)", "{}"))
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "bidders hear of the periods that will close ahead",
@@ -72,8 +72,7 @@ final class BooksMutants {
                                 new Edit("books/state/KeptMoney", "- claimants.claimedNanoUsd(owner.account)", ""))
                         .under(Fault.TURN_AWAY_NOTICES),
                 new Mutant(
-                        "the money that a win keeps returns after its window",
-                        new Edit(SHARD_STATE, "kept.closeDue();", "")),
+                        "the money that a win keeps returns after its window", new Edit(TIME, "kept.closeDue();", "")),
                 new Mutant(
                         "a late price is written off as late, and counts",
                         new Edit(
@@ -101,7 +100,10 @@ final class BooksMutants {
                         new Edit("books/state/CampaignTable", "|| book.terms.bidNanoUsd() != before.bidNanoUsd()", "")),
                 new Mutant(
                         "an edit counts once",
-                        new Edit(SHARD_STATE, "recentEdits.once(edit.key(),", "recentEdits.once(Command.NO_KEY,")),
+                        new Edit(
+                                "books/state/EditHandler",
+                                "recentEdits.once(edit.key(),",
+                                "recentEdits.once(Command.NO_KEY,")),
                 new Mutant(
                         "a turn of the stop switch counts once",
                         new Edit(

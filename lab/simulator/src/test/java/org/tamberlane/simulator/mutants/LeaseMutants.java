@@ -86,7 +86,7 @@ final class LeaseMutants {
                         "at most one step of ledger time is uncommitted",
                         new Edit("books/leader/EntryFlow", "inFlight.size() < MOST_ENTRIES_IN_FLIGHT", "true"),
                         new Edit("books/leader/LedgerClock", "ledgerMillis == proposedFromMillis", "false"),
-                        new Edit("books/state/ShardState", "step.fromMillis() == timeline.ledgerMillis()", "true")),
+                        new Edit("books/state/TimeHandler", "step.fromMillis() == timeline.ledgerMillis()", "true")),
                 new Mutant(
                         "wins and losses have separate bitmaps",
                         new Edit(OUTCOMES, "!won.contains(notice) && lost.add(notice)", "won.add(notice)")),
@@ -164,9 +164,9 @@ final class LeaseMutants {
                 new Mutant(
                                 "a restore ages no bid",
                                 new Edit(
-                                        "books/state/ShardState",
+                                        "books/state/EpochHandler",
                                         "leases.releaseAll();",
-                                        "leases.releaseAll(); advance(restoreMillis - backupMillis);"))
+                                        "leases.releaseAll(); time.advance(restoreMillis - backupMillis);"))
                         .in(Scenario.RESTORES),
                 new Mutant(
                                 "a majority can take a wrong date back",

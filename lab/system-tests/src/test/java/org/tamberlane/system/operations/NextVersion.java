@@ -52,7 +52,7 @@ final class NextVersion {
                         return targeting;
                     }""", "private CampaignCodec() {}"),
             new Insertion("CommandCheck", """
-                    if (command instanceof Command.Edit edit && state.timeline().format() < %d
+                    if (command instanceof EditCommand.Edit edit && state.timeline().format() < %d
                             && edit.writes().stream().anyMatch(write -> write.campaign().id().startsWith("%s"))) {
                         return Optional.of("that field needs ledger upgrade");
                     }""".formatted(FORMAT, CAMPAIGN_PREFIX), "return switch (command) {"));

@@ -11,6 +11,7 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
@@ -145,7 +146,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     /** For a write that changes nothing. */
     private WriteOutcome ask(CampaignWrite write, long key) {
-        Result result = held().submit(new Command.Edit(writer.actor(), List.of(write)).withKey(key), () -> {});
+        Result result = held().submit(new EditCommand.Edit(writer.actor(), List.of(write)).withKey(key), () -> {});
         return ((Result.Edited) result).outcomes().getFirst();
     }
 

@@ -9,6 +9,7 @@ import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.campaigns.Change.Manner;
 import org.tamberlane.admin.http.Sender;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Freshness;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
@@ -46,7 +47,7 @@ record Writer(Sender sender, boolean refusesSteep) {
         long freshMillis = FRESH_MILLIS;
         for (long startNanos = System.nanoTime(); ; Editor.checkPatience(startNanos)) {
             Manner manner = manner(harmless, overtaken, () -> undoNothingRecent(shard, changes));
-            var edit = new Command.Edit(
+            var edit = new EditCommand.Edit(
                             actor(),
                             changes.stream()
                                     .map(change -> change.write(manner, refusesSteep))

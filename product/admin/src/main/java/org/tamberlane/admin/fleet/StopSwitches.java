@@ -21,7 +21,8 @@ import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Sender;
 import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.escrow.message.Stops;
@@ -79,7 +80,7 @@ public final class StopSwitches {
 
     /** Every shard first gets the stop that it ends, so a later stop in any of them has a higher number than the start. */
     private List<Stops> start(Switch turn, Sender sender) {
-        Map<Shard, List<Turn>> before = onEvery(shard -> submit(shard, new Command.CopyTurns(List.of())));
+        Map<Shard, List<Turn>> before = onEvery(shard -> submit(shard, new EditCommand.CopyTurns(List.of())));
         Map<Turn.Id, Turn> known = level(before);
         sender.requireWaiting(false, () -> false);
         Turn last = known.get(turn.id());
@@ -157,7 +158,7 @@ public final class StopSwitches {
 
     private static List<Turn> copy(Shard shard, List<Turn> has, Collection<Turn> wanted) {
         List<Turn> lacking = lacking(has, wanted);
-        return lacking.isEmpty() ? has : submit(shard, new Command.CopyTurns(lacking));
+        return lacking.isEmpty() ? has : submit(shard, new EditCommand.CopyTurns(lacking));
     }
 
     private static List<Turn> lacking(List<Turn> has, Collection<Turn> wanted) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
 
 class WinCursorTest {
@@ -79,7 +80,7 @@ class WinCursorTest {
         String covered = cursorAt(101);
         String pastBackup = cursorAt(201);
 
-        shard.submit(new Command.Restore(1_799_064_000_000L, 200));
+        shard.submit(new EpochCommand.Restore(1_799_064_000_000L, 200));
 
         assertThat(cursorAt(101)).isEqualTo(covered);
         assertThat(resume(covered)).isEqualTo(101);

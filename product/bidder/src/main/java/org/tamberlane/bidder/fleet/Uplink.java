@@ -20,11 +20,12 @@ import org.tamberlane.bidder.notice.ThreadedSpool;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.lease.KnownEpoch;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.wallet.Wallet;
-import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.BrokerConfig;
@@ -217,7 +218,7 @@ public final class Uplink implements AutoCloseable {
             Message message = Wire.decode(frame);
             BidderShard shard = shards.get(message.shard());
             try {
-                if (message instanceof Message.Reply reply) {
+                if (message instanceof LeaseMessage.Reply reply) {
                     reply.terms().requireFit(shards.size());
                 }
                 shard.receive(broker, message, System.nanoTime());

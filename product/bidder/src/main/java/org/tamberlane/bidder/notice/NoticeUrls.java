@@ -16,12 +16,12 @@ import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
 import org.tamberlane.escrow.wire.NewerFormatException;
-import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.TextRange;
 
 /**

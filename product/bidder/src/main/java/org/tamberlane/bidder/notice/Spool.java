@@ -30,10 +30,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.NewerFormatException;
-import org.tamberlane.escrow.wire.Wire;
 
 /**
  * One shard's uncommitted wins, on this bidder's disk, in a file for each segment. Several threads may use it, each on
@@ -198,7 +199,7 @@ final class Spool {
         boolean damaged = all.limit() < segment.length.get();
         for (int at = 0; at < all.limit(); ) {
             byte[] payload = payloadAt(all, at);
-            if (payload != null && decode(payload) instanceof Message.Notices batch) {
+            if (payload != null && decode(payload) instanceof NoticeMessage.Notices batch) {
                 int end = at + HEADER_BYTES + payload.length;
                 if (at < segment.owed.to && end > segment.owed.from) {
                     wins.addAll(batch.notices());
@@ -325,7 +326,7 @@ final class Spool {
     }
 
     private ByteBuffer record(List<Notice> wins, int format) {
-        byte[] payload = Wire.encode(new Message.Notices(shard, 0, wins), format);
+        byte[] payload = Wire.encode(new NoticeMessage.Notices(shard, 0, wins), format);
         return ByteBuffer.allocate(HEADER_BYTES + payload.length)
                 .putInt(MARK_VERSION_1)
                 .putInt(payload.length)

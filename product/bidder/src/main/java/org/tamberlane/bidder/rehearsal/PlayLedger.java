@@ -9,11 +9,12 @@ import java.util.concurrent.TimeUnit;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.SpoolDisk;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 
 /** A real notice committer with no ledger behind it: a stand-in gives every notice a receipt. One thread steps it. */
 final class PlayLedger {
@@ -42,10 +43,11 @@ final class PlayLedger {
         clockNanos += STEP_NANOS;
         committer.tick("stand-in", 0, LedgerTerms.UNKNOWN, clockNanos);
         while (!fromCommitter.isEmpty()) {
-            var batch = (Message.Notices) Wire.decode(Wire.encode(fromCommitter.remove(), Format.NEWEST));
+            var batch = (NoticeMessage.Notices) Wire.decode(Wire.encode(fromCommitter.remove(), Format.NEWEST));
             int count = batch.notices().size();
             committer.receive(
-                    new Message.Receipts(0, batch.batch(), Collections.nCopies(count, Receipt.SAVED)), clockNanos);
+                    new NoticeMessage.Receipts(0, batch.batch(), Collections.nCopies(count, Receipt.SAVED)),
+                    clockNanos);
             receipts += count;
         }
     }

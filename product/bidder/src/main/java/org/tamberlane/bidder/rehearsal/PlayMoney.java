@@ -12,8 +12,10 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
@@ -21,9 +23,9 @@ import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 
 /** A real wallet with no ledger behind it: a stand-in for the broker grants whatever it asks, except that
  * some campaigns after the first are short of money. One thread steps it. */
@@ -133,9 +135,9 @@ public final class PlayMoney {
         wallet.tick(System.nanoTime());
         while (!fromWallet.isEmpty()) {
             Message answer = switch (fromWallet.remove()) {
-                case Message.Open open -> new Message.Opened(0, open.nonce(), ++lastLease);
-                case Message.Renewal renewal -> reply(renewal, stops);
-                case Message.FetchDefinitions fetch -> Message.Definitions.page(fetch, definitions);
+                case LeaseMessage.Open open -> new LeaseMessage.Opened(0, open.nonce(), ++lastLease);
+                case LeaseMessage.Renewal renewal -> reply(renewal, stops);
+                case DefinitionMessage.FetchDefinitions fetch -> DefinitionMessage.Definitions.page(fetch, definitions);
                 case Message other -> throw new IllegalStateException("a wallet sent " + other);
             };
             wallet.receive(BROKER, Wire.decode(Wire.encode(answer)), System.nanoTime());
@@ -156,11 +158,11 @@ public final class PlayMoney {
                 Math.clamp(nanoUsd, 0, isShort(campaign) ? SHORT_BUDGET_NANO_USD : Long.MAX_VALUE));
     }
 
-    private Message reply(Message.Renewal renewal, Stops stops) {
+    private Message reply(LeaseMessage.Renewal renewal, Stops stops) {
         for (Report report : renewal.reports()) {
             usedNanoUsdByCampaign.put(report.campaign(), report.usedNanoUsd());
         }
-        return new Message.Reply(
+        return new LeaseMessage.Reply(
                 0,
                 renewal.lease(),
                 renewal.sequence(),

@@ -28,6 +28,7 @@ import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -40,8 +41,8 @@ class NoticeCommitterTest {
     @TempDir
     Path dataDir;
 
-    private final List<Message.Notices> sent = new ArrayList<>();
-    private final List<Message.Claims> claims = new ArrayList<>();
+    private final List<NoticeMessage.Notices> sent = new ArrayList<>();
+    private final List<NoticeMessage.Claims> claims = new ArrayList<>();
     private BlockingQueue<Runnable> controlTasks;
     private long nowNanos;
     private ThreadedSpool spool;
@@ -95,7 +96,8 @@ class NoticeCommitterTest {
         CompletableFuture<NoticeOutcome> second = submit(win(2));
         tick("a", 0, 0);
         committer.receive(
-                new Message.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)), nowNanos);
+                new NoticeMessage.Receipts(0, sent.getLast().batch() + 1, List.of(Receipt.SAVED, Receipt.SAVED)),
+                nowNanos);
         assertThat(first).isNotDone();
 
         acknowledge(Receipt.SAVED, Receipt.GONE);
@@ -216,10 +218,10 @@ class NoticeCommitterTest {
             tick("a", 0, step * SECOND / 10);
             // The ledger takes half as many as come.
             if (step % 2 == 1) {
-                Message.Notices oldest = sent.getFirst();
+                NoticeMessage.Notices oldest = sent.getFirst();
                 sent.removeIf(batch -> batch.batch() == oldest.batch());
                 committer.receive(
-                        new Message.Receipts(
+                        new NoticeMessage.Receipts(
                                 0, oldest.batch(), Collections.nCopies(200, Receipt.SAVED), repeats ? 200 : 0),
                         nowNanos);
             }
@@ -235,7 +237,7 @@ class NoticeCommitterTest {
         tick("a", 100, 0);
         submit(win(2));
         tick("a", 200, SECOND / 2);
-        Message.Notices older = sent.getLast();
+        NoticeMessage.Notices older = sent.getLast();
         submit(win(3));
         tick("a", 300, 3 * SECOND / 5);
         acknowledge(Receipt.SAVED);
@@ -246,7 +248,7 @@ class NoticeCommitterTest {
                 .extracting(Claim::nanoUsd)
                 .containsExactly(win(2).bid().reservedNanoUsd());
 
-        committer.receive(new Message.Receipts(0, older.batch(), List.of(Receipt.SAVED)), nowNanos);
+        committer.receive(new NoticeMessage.Receipts(0, older.batch(), List.of(Receipt.SAVED)), nowNanos);
         tick("a", 600, 3 * SECOND);
         assertThat(claims.getLast().isEmpty()).isTrue();
     }
@@ -366,10 +368,10 @@ class NoticeCommitterTest {
     }
 
     private void record(Message message) {
-        if (message instanceof Message.Claims claimed) {
+        if (message instanceof NoticeMessage.Claims claimed) {
             claims.add(claimed);
         } else {
-            sent.add((Message.Notices) message);
+            sent.add((NoticeMessage.Notices) message);
         }
     }
 
@@ -394,6 +396,6 @@ class NoticeCommitterTest {
     }
 
     private void acknowledge(Receipt... receipts) {
-        committer.receive(new Message.Receipts(0, sent.getLast().batch(), List.of(receipts)), nowNanos);
+        committer.receive(new NoticeMessage.Receipts(0, sent.getLast().batch(), List.of(receipts)), nowNanos);
     }
 }

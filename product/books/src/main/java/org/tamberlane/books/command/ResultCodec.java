@@ -2,8 +2,8 @@ package org.tamberlane.books.command;
 
 import java.util.List;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.tamberlane.books.command.Command.Switch;
+import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;

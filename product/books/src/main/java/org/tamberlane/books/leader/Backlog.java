@@ -10,11 +10,13 @@ import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.BidsSent;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.NoticeMessage.BidsSent;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 
 /**
  * The brokers' messages that wait for a log entry. It is bounded, and drops what does not fit: senders
@@ -25,10 +27,11 @@ final class Backlog {
     private static final int MOST_TAKERS = 2_000;
     private static final int REPORTS_PER_ENTRY = 10_000;
 
-    private final List<Command.OpenLease> opens = new ArrayList<>();
-    private final Long2ObjectLinkedOpenHashMap<Command.Renew> renewalByLease = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<LeaseCommand.OpenLease> opens = new ArrayList<>();
+    private final Long2ObjectLinkedOpenHashMap<LeaseCommand.Renew> renewalByLease =
+            new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedMap<Long, Claims> claimsByTaker = new LinkedHashMap<>();
-    private final List<Command.CountBids> counts = new ArrayList<>();
+    private final List<NoticeCommand.CountBids> counts = new ArrayList<>();
     private final LongLinkedOpenHashSet latestCountIds = new LongLinkedOpenHashSet();
     final NoticeBacklog notices;
 
@@ -41,15 +44,15 @@ final class Backlog {
 
     void add(String peer, Open open) {
         if (opens.size() < MOST_OPENS) {
-            opens.add(new Command.OpenLease(peer, open));
+            opens.add(new LeaseCommand.OpenLease(peer, open));
         }
     }
 
     /** A renewal repeats all that is unacknowledged, so only a lease's newest needs to be logged. */
     void add(String peer, Renewal renewal) {
-        Command.Renew waiting = renewalByLease.get(renewal.lease());
+        LeaseCommand.Renew waiting = renewalByLease.get(renewal.lease());
         if (waiting == null || waiting.renewal().sequence() < renewal.sequence()) {
-            renewalByLease.put(renewal.lease(), new Command.Renew(peer, renewal, List.of()));
+            renewalByLease.put(renewal.lease(), new LeaseCommand.Renew(peer, renewal, List.of()));
         }
     }
 
@@ -64,7 +67,7 @@ final class Backlog {
     /** These wait for an entry that something else calls for. */
     void add(BidsSent sent) {
         if (counts.size() < MOST_TAKERS && latestCountIds.add(sent.id())) {
-            counts.add(new Command.CountBids(sent));
+            counts.add(new NoticeCommand.CountBids(sent));
             if (latestCountIds.size() > MOST_TAKERS) {
                 latestCountIds.removeFirstLong();
             }
@@ -83,7 +86,7 @@ final class Backlog {
      * Moves one entry's worth to a list, and returns how much of the window that takes. Notices come before renewals, so that
      * the money they free can be granted. Renewals never wait for the window: brokers size their reports by their own.
      */
-    int drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<Command.Renew> addGrants) {
+    int drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<LeaseCommand.Renew> addGrants) {
         entry.addAll(opens);
         opens.clear();
         entry.addAll(counts);
@@ -92,13 +95,13 @@ final class Backlog {
         boolean claimsTurn = noticesFirst == 0 || !notices.hasWins();
         while (claimsTurn && claimed < flow.winRoom() && !claimsByTaker.isEmpty()) {
             Claims claims = claimsByTaker.pollFirstEntry().getValue();
-            entry.add(new Command.Keep(claims));
+            entry.add(new NoticeCommand.Keep(claims));
             claimed += claims.size();
         }
         int settled = notices.drainTo(entry, flow.winRoom() - claimed, flow.lossRoom() - claimed);
         noticesFirst = Math.max(0, (claimsTurn ? claimed : noticesFirst) - settled);
         for (int taken = 0; taken < REPORTS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
-            Command.Renew renew = addGrants.apply(renewalByLease.removeFirst());
+            LeaseCommand.Renew renew = addGrants.apply(renewalByLease.removeFirst());
             entry.add(renew);
             taken += renew.renewal().reports().size();
         }

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.flow.SendWindow;
+import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.NoticeMessage;
 
 /**
  * Decides when a leader's next entry is due, and how many notices it may hold. An entry costs the replicas as much CPU
@@ -55,9 +57,9 @@ final class EntryFlow {
 
     void count(Message message) {
         winsWaiting += switch (message) {
-            case Message.Notices batch
+            case NoticeMessage.Notices batch
             when !batch.hasOnlyLosses() -> batch.notices().size();
-            case Message.Renewal renewal -> renewal.reports().size() / REPORTS_PER_WIN;
+            case LeaseMessage.Renewal renewal -> renewal.reports().size() / REPORTS_PER_WIN;
             default -> 0;
         };
     }

@@ -2,6 +2,7 @@ package org.tamberlane.books.leader;
 
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignBook;
@@ -21,16 +22,16 @@ public final class HoldPlan {
 
     public static EditScope scopeOf(Command command, CampaignNumbers numbers) {
         return switch (command) {
-            case Command.Switch turn when turn.stopped() -> EditScope.stopSwitch(turn.applyTo(Stops.NONE));
-            case Command.CopyTurns copy
+            case EditCommand.Switch turn when turn.stopped() -> EditScope.stopSwitch(turn.applyTo(Stops.NONE));
+            case EditCommand.CopyTurns copy
             when copy.turns().stream().anyMatch(Turn::stopped) ->
                 EditScope.stopSwitch(copy.turns().stream()
                         .map(turn -> turn.applyTo(Stops.NONE))
                         .reduce(Stops.NONE, Stops::and));
-            case Command.Edit edit
+            case EditCommand.Edit edit
             when edit.writes().size() == 1 ->
                 numbers.scopeOf(edit.writes().getFirst().campaign().id());
-            case Command.Edit edit ->
+            case EditCommand.Edit edit ->
                 edit.writes().stream().allMatch(write -> write.basedOnVersion() == CampaignWrite.ABSENT)
                         ? EditScope.BULK_CREATION
                         : EditScope.BULK;
@@ -40,7 +41,7 @@ public final class HoldPlan {
 
     /** Whether it stops anything or lowers a budget, or may do so for all that these books know. */
     public static boolean mayCut(Command command, ShardState state) {
-        if (!(command instanceof Command.Edit edit)) {
+        if (!(command instanceof EditCommand.Edit edit)) {
             return scopeOf(command, state.campaignNumbers()).kind() == EditScope.Kind.STOP_SWITCH;
         }
         return edit.writes().stream().anyMatch(write -> {
@@ -56,7 +57,7 @@ public final class HoldPlan {
 
     /** Whether a single write seems to recall money. Books that are behind can only make its hold slower to act. */
     public static boolean recalls(Command command, ShardState state) {
-        if (!(command instanceof Command.Edit edit)
+        if (!(command instanceof EditCommand.Edit edit)
                 || edit.writes().size() != 1
                 || edit.writes().getFirst().isRead()) {
             return false;

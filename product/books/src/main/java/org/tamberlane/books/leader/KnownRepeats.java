@@ -5,11 +5,11 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.NoticeCursor;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.message.Receipt;
-import org.tamberlane.escrow.wire.NoticeCursor;
-import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * The wins of a batch that the books have already, and that could change nothing. The leader leaves them out of the log, so

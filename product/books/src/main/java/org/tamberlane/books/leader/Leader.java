@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.leader.NoticeBacklog.BatchId;
 import org.tamberlane.books.pacing.Pacer;
@@ -17,13 +20,15 @@ import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
+import org.tamberlane.escrow.message.LeaseMessage;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Renewal;
 import org.tamberlane.escrow.message.MessageLimits;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Outbox;
 
 /**
@@ -55,7 +60,7 @@ public final class Leader {
     private final NeededClaims neededClaims;
     private final EntryFlow flow;
     private final Deque<List<BatchId>> batchesByEntryInFlight = new ArrayDeque<>();
-    private final Map<String, Command.WallTime> wallTimeByReplica = new LinkedHashMap<>();
+    private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new LinkedHashMap<>();
     private long lastZoneCheckNanos;
 
     public Leader(Books books, WinSearch.Log winLog, Pacer pacer, Outbox outbox, long nowNanos) {
@@ -80,16 +85,16 @@ public final class Leader {
             case Open open when state.leases().size() < MOST_LEASES -> backlog.add(peer, open);
             case Renewal renewal -> receive(peer, renewal);
             case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
-            case Notices notices -> backlog.notices.add(new Command.Settle(peer, notices));
+            case Notices notices -> backlog.notices.add(new NoticeCommand.Settle(peer, notices));
             case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
-            case Message.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
+            case NoticeMessage.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }
     }
 
     /** Logs a replica's wall time with the next entry. */
-    public void report(Command.WallTime time) {
+    public void report(TimeCommand.WallTime time) {
         if (CommandCheck.whyRefused(time, state).isEmpty()) {
             wallTimeByReplica.put(time.replica(), time);
         }
@@ -104,7 +109,7 @@ public final class Leader {
         } else if (lease.isHeldBySenderOf(renewal)) {
             backlog.add(peer, renewal);
         } else {
-            outbox.send(peer, new Message.Ended(renewal.shard(), renewal.lease()));
+            outbox.send(peer, new LeaseMessage.Ended(renewal.shard(), renewal.lease()));
         }
     }
 
@@ -121,7 +126,7 @@ public final class Leader {
         overdueWins.takeParts().forEach(backlog.notices::addOverdue);
         List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
         wallTimeByReplica.clear();
-        Command.Step step =
+        TimeCommand.Step step =
                 clock.step(state.timeline().ledgerMillis(), backlog.isEmpty() ? IDLE_STEP_MILLIS : 1, nowNanos);
         if (step != null) {
             entry.add(step);
@@ -149,7 +154,7 @@ public final class Leader {
             if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
                 outbox.send(
                         answer.peer(),
-                        answer.message() instanceof Message.Receipts receipts
+                        answer.message() instanceof NoticeMessage.Receipts receipts
                                 ? backlog.notices.complete(answer.peer(), receipts, flow.usualMillis())
                                 : withFleet(answer.message()));
             }
@@ -163,13 +168,13 @@ public final class Leader {
     }
 
     private Message withFleet(Message answer) {
-        return answer instanceof Message.Reply reply ? reply.inFleetOf(pacer.bidders()) : answer;
+        return answer instanceof LeaseMessage.Reply reply ? reply.inFleetOf(pacer.bidders()) : answer;
     }
 
     private void proposed(List<Command> entry, int items, long nowNanos) {
         List<BatchId> batches = new ArrayList<>();
         for (Command command : entry) {
-            if (command instanceof Command.Settle batch) {
+            if (command instanceof NoticeCommand.Settle batch) {
                 batches.add(new BatchId(batch));
             }
         }
@@ -190,15 +195,15 @@ public final class Leader {
                 .flatMap(known -> Zone.onThisNode(known.name()).filter(own -> own.isNewerThan(known)).stream())
                 .toList();
         if (!newer.isEmpty()) {
-            entry.add(new Command.LearnZones(newer));
+            entry.add(new TimeCommand.LearnZones(newer));
         }
     }
 
-    private Command.Renew withGrants(Command.Renew renew) {
+    private LeaseCommand.Renew withGrants(LeaseCommand.Renew renew) {
         BrokerLease lease = state.lease(renew.renewal().lease());
         if (lease == null || lease.hasEnded()) {
             return renew;
         }
-        return new Command.Renew(renew.peer(), renew.renewal(), pacer.propose(state, lease, renew.renewal()));
+        return new LeaseCommand.Renew(renew.peer(), renew.renewal(), pacer.propose(state, lease, renew.renewal()));
     }
 }

@@ -1,7 +1,7 @@
 package org.tamberlane.books.leader;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.Terms;
 
 /**
@@ -23,15 +23,15 @@ final class LedgerClock {
     }
 
     /** The next step, unless the last is still uncommitted or less than {@code leastMillis} has passed. */
-    Command.@Nullable Step step(long ledgerMillis, long leastMillis, long nowNanos) {
+    TimeCommand.@Nullable Step step(long ledgerMillis, long leastMillis, long nowNanos) {
         long elapsedNanos = nowNanos - countedNanos;
         long elapsedMillis = elapsedNanos / Terms.NANOS_PER_MILLI;
         if (elapsedMillis < leastMillis || (ledgerMillis == proposedFromMillis && elapsedNanos < RETRY_NANOS)) {
             return null;
         }
         countedNanos += elapsedMillis * Terms.NANOS_PER_MILLI;
-        boolean afterGap = proposedFromMillis == NONE || elapsedMillis > Command.Step.LONGEST_MILLIS;
+        boolean afterGap = proposedFromMillis == NONE || elapsedMillis > TimeCommand.Step.LONGEST_MILLIS;
         proposedFromMillis = ledgerMillis;
-        return new Command.Step(ledgerMillis, Math.min(elapsedMillis, Command.Step.LONGEST_MILLIS), afterGap);
+        return new TimeCommand.Step(ledgerMillis, Math.min(elapsedMillis, TimeCommand.Step.LONGEST_MILLIS), afterGap);
     }
 }

@@ -18,7 +18,7 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 
 /** Picks the claims that the log needs, and cuts them down. */
 final class NeededClaims {

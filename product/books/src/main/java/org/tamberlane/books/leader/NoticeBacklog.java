@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.MessageLimits;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 
@@ -25,16 +26,16 @@ final class NoticeBacklog {
     private static final int FORWARDED_SHARE = 8;
 
     record BatchId(String peer, long number) {
-        BatchId(Command.Settle batch) {
+        BatchId(NoticeCommand.Settle batch) {
             this(batch.peer(), batch.notices().batch());
         }
     }
 
     private record Held(boolean forwarded, KnownRepeats repeats) {}
 
-    private final NoticeQueue<Command.Settle> wins = new NoticeQueue<>();
-    private final NoticeQueue<Command.Settle> forwarded = new NoticeQueue<>();
-    private final NoticeQueue<Command.Settle> losses = new NoticeQueue<>();
+    private final NoticeQueue<NoticeCommand.Settle> wins = new NoticeQueue<>();
+    private final NoticeQueue<NoticeCommand.Settle> forwarded = new NoticeQueue<>();
+    private final NoticeQueue<NoticeCommand.Settle> losses = new NoticeQueue<>();
     private final Map<BatchId, Held> held = new HashMap<>();
 
     /** Brokers draw them at random, so one that is held already is a copy that came by another way. */
@@ -54,7 +55,7 @@ final class NoticeBacklog {
         this.state = state;
     }
 
-    void add(Command.Settle batch) {
+    void add(NoticeCommand.Settle batch) {
         switch (NoticeLane.of(batch.notices())) {
             case WINS -> add(batch, wins, MOST_WINS);
             case FORWARDED -> add(batch, forwarded, MOST_FORWARDED);
@@ -64,7 +65,7 @@ final class NoticeBacklog {
     }
 
     /** Takes a part of the {@link OverdueWins}, which are bounded already. */
-    void addOverdue(Command.Settle part) {
+    void addOverdue(NoticeCommand.Settle part) {
         forwarded.add(part.notices(), part);
     }
 
@@ -96,13 +97,13 @@ final class NoticeBacklog {
         int taken = 0;
         while (taken < (hasWins() ? room : lossRoom) && !isEmpty()) {
             boolean spoolsTurn = !forwarded.isEmpty() && (wins.isEmpty() || winsFirst == 0);
-            NoticeQueue<Command.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
+            NoticeQueue<NoticeCommand.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
             bytes += MessageLimits.bytesOf(
                     queue.element().notices(), state.timeline().format());
             if (bytes > MessageLimits.BROKERS_NOTICES_BYTES) {
                 break;
             }
-            Command.Settle batch = withoutRepeats(queue.remove());
+            NoticeCommand.Settle batch = withoutRepeats(queue.remove());
             int size = batch.notices().notices().size();
             winsFirst = spoolsTurn ? (FORWARDED_SHARE - 1) * size : Math.max(0, winsFirst - size);
             entry.add(batch);
@@ -114,13 +115,15 @@ final class NoticeBacklog {
     }
 
     /** As late as can be, when the books have the most. The parts of the {@link OverdueWins} go as they are. */
-    private Command.Settle withoutRepeats(Command.Settle batch) {
+    private NoticeCommand.Settle withoutRepeats(NoticeCommand.Settle batch) {
         Held known = held.computeIfPresent(
                 new BatchId(batch), (_, was) -> new Held(was.forwarded, KnownRepeats.in(batch.notices(), state)));
-        return known == null ? batch : new Command.Settle(batch.peer(), known.repeats.leaveOutOf(batch.notices()));
+        return known == null
+                ? batch
+                : new NoticeCommand.Settle(batch.peer(), known.repeats.leaveOutOf(batch.notices()));
     }
 
-    private void add(Command.Settle batch, NoticeQueue<Command.Settle> queue, int mostNotices) {
+    private void add(NoticeCommand.Settle batch, NoticeQueue<NoticeCommand.Settle> queue, int mostNotices) {
         // Otherwise a copy is logged too, since only its way back may work.
         boolean isNeedless =
                 newWinsLag.isBehind() && heldNumbers.contains(batch.notices().batch());

@@ -12,14 +12,15 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.BidKey;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
@@ -34,7 +35,7 @@ final class OverdueWins {
     private static final long CONCERN_MILLIS = 60_000;
 
     /** A win that is nearer may cross before the next entry is applied. */
-    private static final long CROSSING_MILLIS = 2 * Command.Step.LONGEST_MILLIS;
+    private static final long CROSSING_MILLIS = 2 * TimeCommand.Step.LONGEST_MILLIS;
 
     private static final int MOST_WINS = 20_000;
     private static final int MOST_FINDINGS = 5 * MOST_WINS;
@@ -142,8 +143,8 @@ final class OverdueWins {
     }
 
     /** What can be logged now, for the entry that is being made. */
-    List<Command.Settle> takeParts() {
-        List<Command.Settle> parts = new ArrayList<>();
+    List<NoticeCommand.Settle> takeParts() {
+        List<NoticeCommand.Settle> parts = new ArrayList<>();
         for (Batch batch : batches.values()) {
             if (batch.mayProceed && batch.partsUnderWay == 0) {
                 batch.mayProceed = false;
@@ -195,7 +196,7 @@ final class OverdueWins {
         return part;
     }
 
-    private void split(Batch batch, List<Command.Settle> parts) {
+    private void split(Batch batch, List<NoticeCommand.Settle> parts) {
         IntList safe = new IntArrayList();
         IntList crossing = new IntArrayList();
         List<Finding> known = new ArrayList<>();
@@ -221,12 +222,12 @@ final class OverdueWins {
         addPart(batch, crossing, List.of(), parts);
     }
 
-    private void addPart(Batch batch, IntList places, List<Finding> known, List<Command.Settle> parts) {
+    private void addPart(Batch batch, IntList places, List<Finding> known, List<NoticeCommand.Settle> parts) {
         if (!places.isEmpty()) {
             partsByNumber.put(++lastPart, new Part(batch, places));
             batch.partsUnderWay++;
             List<Notice> notices = places.intStream().mapToObj(batch.wins::get).toList();
-            parts.add(new Command.Settle(SELF, new Notices(batch.latestCopy.shard(), lastPart, notices), known));
+            parts.add(new NoticeCommand.Settle(SELF, new Notices(batch.latestCopy.shard(), lastPart, notices), known));
         }
     }
 }

@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.LargeWant;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.table.RowSet;
@@ -243,7 +244,7 @@ public final class DemandPacer implements Pacer {
         if (needed > book.sharedDays().freeYesterdayNanoUsd()
                 && state.timeline().format() >= Format.FRESH_DAYS) {
             // Only yesterday's budget is in the way, and a new generation is free of it.
-            marks.add(new Command.Recall(book.number(), book.listing().generation()));
+            marks.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
             return Need.SOON;
         }
         share(book, true, urgent, room, room);
@@ -264,7 +265,7 @@ public final class DemandPacer implements Pacer {
         }
         if (scarce != book.listing().scarce()) {
             standingBids.delayRise(book, state.timeline());
-            marks.add(new Command.MarkScarce(book.number(), book.listing().generation(), scarce));
+            marks.add(new PacerCommand.MarkScarce(book.number(), book.listing().generation(), scarce));
             return Need.SOON;
         }
         if (book.budget().isLimitedByOtherDates()) {

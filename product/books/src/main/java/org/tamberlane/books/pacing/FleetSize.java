@@ -3,7 +3,7 @@ package org.tamberlane.books.pacing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 
 /** About how many bidders there are. It follows the brokers' count only when that has settled more than a fifth away. */
 final class FleetSize {

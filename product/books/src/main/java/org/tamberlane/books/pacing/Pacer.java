@@ -5,7 +5,7 @@ import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 
 /**
  * Decides, on the leader, which wants to meet. It only proposes: the books enforce the budgets, so a bad pacer can

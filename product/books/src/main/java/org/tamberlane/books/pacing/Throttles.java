@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
@@ -75,14 +76,14 @@ final class Throttles {
             return UNPACED;
         }
         if (book.today().needsPlanRestart(timeline)) {
-            commands.add(new Command.RestartPlan(book.number()));
+            commands.add(new PacerCommand.RestartPlan(book.number()));
         }
         book.winTimes().judge(book, timeline);
         DayMoney money = DayMoney.of(book, timeline);
         Throttle.Limit limit = throttle(book, money, timeline, forGrant).limit(money, fleet.holders());
         // Until the fleet is counted, every page would look like a surplus.
         if (limit.recall() && fleet.bidders() > 0 && timeline.format() >= Format.PACER_RECALLS) {
-            commands.add(new Command.Recall(book.number(), book.listing().generation()));
+            commands.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
         }
         return limit;
     }
@@ -123,7 +124,7 @@ final class Throttles {
                         endMillis,
                         book.terms().version()));
         if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
-            commands.add(new Command.MarkPlan(book.number(), epochDay, throttle.mark()));
+            commands.add(new PacerCommand.MarkPlan(book.number(), epochDay, throttle.mark()));
         }
         return throttle;
     }

@@ -1,8 +1,8 @@
 package org.tamberlane.books.released;
 
 import org.tamberlane.books.RecordedWin;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 
 /** How a win was corrected before {@link Format#KEPT_FOR_CORRECTIONS}, when no money waited for a higher price. */
 public final class UnkeptCorrections {

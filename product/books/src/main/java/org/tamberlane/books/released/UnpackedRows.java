@@ -5,7 +5,6 @@ import org.tamberlane.books.WinRow;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -16,7 +15,7 @@ public final class UnpackedRows {
     private UnpackedRows() {}
 
     public static void write(WireWriter out, WinRow row) {
-        out.text(row.campaign()).record(row.notice(), Parts::writeNotice);
+        out.text(row.campaign()).record(row.notice(), Notice::write);
         out.number(row.recorded().chargedNanoUsd()).choice(row.timing());
         if (out.has(Format.RECORDS)) {
             out.number(row.recorded().day() - row.bid().day())
@@ -27,7 +26,7 @@ public final class UnpackedRows {
 
     public static WinRow read(WireReader in) {
         String campaign = in.text();
-        Notice notice = in.record(Parts::readNotice);
+        Notice notice = in.record(Notice::read);
         long chargedNanoUsd = in.amount();
         Timing timing = in.choice(TIMINGS);
         if (!in.more()) {

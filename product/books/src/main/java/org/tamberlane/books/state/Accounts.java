@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -357,7 +356,7 @@ final class Accounts {
                 0,
                 0,
                 largeWant(account));
-        out.record(report, Parts::writeReport).number(rows.getInt(account, EPOCH_DAY));
+        out.record(report, Report::write).number(rows.getInt(account, EPOCH_DAY));
         out.number(lease(account).id()).number(rows.get(account, GRANTED));
         out.number(rows.get(account, UNRESOLVED_IN_CLOSED_PERIODS)).number(rows.get(account, RESOLVED));
         out.number(rows.get(account, LAPSED)).number(rows.get(account, HELD)).number(2L * periods.count(account));
@@ -367,7 +366,7 @@ final class Accounts {
     }
 
     void read(WireReader in, CampaignBook book, Leases all) {
-        Report report = in.record(Parts::readReport);
+        Report report = in.record(Report::read);
         Day day = book.openDay(in.index());
         int account = open(Objects.requireNonNull(all.get(in.amount())), book, report.generation(), day);
         rows.set(account, USED, report.usedNanoUsd());

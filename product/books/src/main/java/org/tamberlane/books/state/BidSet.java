@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.tamberlane.books.BidKey;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

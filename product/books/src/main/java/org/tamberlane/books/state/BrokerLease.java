@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Grant;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Freshness;
 import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Merge;
@@ -15,7 +15,7 @@ import org.tamberlane.escrow.wire.Format;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
 record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
-    Result apply(Command.Edit edit) {
+    Result apply(EditCommand.Edit edit) {
         Freshness freshness = isOrdered() ? edit.freshness() : Freshness.ANY;
         if (timeline.ledgerMillis() > freshness.untilMillis()) {
             return new Result.Late(timeline.ledgerMillis());
@@ -31,7 +31,7 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns) {
     }
 
     /** The answer to a single write that was applied before shows the campaign as it is now. */
-    Result repeated(Command.Edit edit, Result earlier) {
+    Result repeated(EditCommand.Edit edit, Result earlier) {
         CampaignBook book = edit.writes().size() == 1
                 ? campaigns.byId().get(edit.writes().getFirst().campaign().id())
                 : null;

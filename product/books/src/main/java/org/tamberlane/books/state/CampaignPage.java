@@ -1,7 +1,8 @@
 package org.tamberlane.books.state;
 
 import java.util.Objects;
-import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -12,7 +13,7 @@ final class CampaignPage {
     static void write(CampaignBook book, Accounts table, WireWriter out) {
         Budget budget = book.budget;
         out.record(book.terms, (item, each) -> each.write(item));
-        out.record(book.definition, Parts::writeDefinition).record(book.listing, Parts::writeListing);
+        out.record(book.definition, Definition::write).record(book.listing, Listing::write);
         out.records(book.days.all(), (item, day) -> day.write(item))
                 .record(book.records, (item, each) -> each.write(item));
         out.number(budget.lifetimeChargedNanoUsd())
@@ -40,8 +41,8 @@ final class CampaignPage {
                 zones,
                 table,
                 in.record(CampaignTerms::read),
-                in.record(Parts::readDefinition),
-                in.record(Parts::readListing),
+                in.record(Definition::read),
+                in.record(Listing::read),
                 in.records(item -> Day.read(item, table.sums)));
         in.recordInto(book.records::read);
         book.sums.rows.set(book.row, Sums.LIFETIME_CHARGED, in.amount());

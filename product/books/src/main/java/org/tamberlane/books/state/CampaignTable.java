@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
@@ -242,7 +242,7 @@ final class CampaignTable {
         }
     }
 
-    void markScarce(Command.MarkScarce mark) {
+    void markScarce(PacerCommand.MarkScarce mark) {
         CampaignBook book = get(mark.campaign());
         if (book != null && book.listing.generation() == mark.generation() && book.listing.scarce() != mark.scarce()) {
             book.beforeChange();
@@ -251,7 +251,7 @@ final class CampaignTable {
         }
     }
 
-    void setStanding(Command.SetStanding standing) {
+    void setStanding(PacerCommand.SetStanding standing) {
         CampaignBook book = get(standing.campaign());
         if (book != null && book.listing.generation() == standing.generation()) {
             book.beforeChange();
@@ -260,7 +260,7 @@ final class CampaignTable {
         }
     }
 
-    void markPlan(Command.MarkPlan plan) {
+    void markPlan(PacerCommand.MarkPlan plan) {
         CampaignBook book = get(plan.campaign());
         if (book != null && book.today().epochDay() == plan.epochDay() && timeline.format() >= Format.PLAN_MARKS) {
             book.beforeChange();
@@ -268,7 +268,7 @@ final class CampaignTable {
         }
     }
 
-    void restartPlan(Command.RestartPlan restart) {
+    void restartPlan(PacerCommand.RestartPlan restart) {
         CampaignBook book = get(restart.campaign());
         if (book != null && book.today().needsPlanRestart(timeline)) {
             book.beforeChange();
@@ -276,7 +276,7 @@ final class CampaignTable {
         }
     }
 
-    void recall(Command.Recall recall) {
+    void recall(PacerCommand.Recall recall) {
         CampaignBook book = get(recall.campaign());
         if (book != null && book.listing.generation() == recall.generation()) {
             calendar.visitIfDue(book.number());

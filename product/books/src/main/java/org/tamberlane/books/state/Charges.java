@@ -3,8 +3,8 @@ package org.tamberlane.books.state;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.released.UnkeptCorrections;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 
 /** Moves the money of a bid that has an outcome: out of what is held for it, or else out of what is free. */
 final class Charges {

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 
 /** What some claims ask of each account. It sums the unlisted ones only where it is asked, since they may be any number. */
 final class ClaimSums {

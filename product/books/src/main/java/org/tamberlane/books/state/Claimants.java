@@ -10,10 +10,9 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -210,7 +209,7 @@ final class Claimants {
     void write(WireWriter out) {
         out.records(byTaker.values(), (item, claimant) -> {
             item.number(claimant.sincePeriod).number(claimant.claims.shard());
-            item.record(claimant.claims, Parts::writeClaims);
+            item.record(claimant.claims, (fields, claims) -> claims.write(fields, fields.format()));
             item.list(
                     claimant.stampByClosing.entrySet(),
                     (pair, closing) -> pair.number(closing.getKey()).number(closing.getValue()));
@@ -227,7 +226,7 @@ final class Claimants {
     private static Claimant readClaimant(WireReader in) {
         long sincePeriod = in.amount();
         int shard = in.index();
-        var claimant = new Claimant(sincePeriod, in.record(fields -> Parts.readClaims(fields, shard)));
+        var claimant = new Claimant(sincePeriod, in.record(fields -> Claims.read(fields, shard)));
         for (int left = in.index(); left > 0; left--) {
             claimant.stampByClosing.put(in.amount(), in.amount());
         }

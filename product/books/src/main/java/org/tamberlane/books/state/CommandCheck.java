@@ -8,6 +8,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
 
@@ -28,9 +31,9 @@ public final class CommandCheck {
     /** Empty if the command may be applied. */
     public static Optional<String> whyRefused(Command command, ShardState state) {
         return switch (command) {
-            case Command.WallTime time -> whyNoTime(time.wallMillis());
-            case Command.Restore restore -> whyNoTime(restore.wallMillis());
-            case Command.Edit edit -> whyRefused(edit, state.zones());
+            case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
+            case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
+            case EditCommand.Edit edit -> whyRefused(edit, state.zones());
             default -> Optional.empty();
         };
     }
@@ -39,7 +42,7 @@ public final class CommandCheck {
         return wallMillis > LATEST_WALL_MILLIS ? Optional.of(wallMillis + " is no wall time") : Optional.empty();
     }
 
-    private static Optional<String> whyRefused(Command.Edit edit, Collection<Zone> zones) {
+    private static Optional<String> whyRefused(EditCommand.Edit edit, Collection<Zone> zones) {
         Set<String> withRules = Stream.concat(edit.zones().stream(), zones.stream())
                 .map(Zone::name)
                 .collect(Collectors.toSet());

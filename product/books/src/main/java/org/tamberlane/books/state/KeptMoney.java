@@ -14,7 +14,7 @@ import java.util.function.ObjLongConsumer;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.message.AccountId;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

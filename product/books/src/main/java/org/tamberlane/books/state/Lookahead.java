@@ -1,9 +1,9 @@
 package org.tamberlane.books.state;
 
 import java.util.Arrays;
-import org.tamberlane.escrow.wire.NoticeCursor;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.NoticeCursor;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /**
  * Steps through a batch of notices. It decodes them a few dozen ahead, and reads what they will change. Java can't ask for

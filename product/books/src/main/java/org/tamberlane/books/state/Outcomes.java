@@ -18,9 +18,9 @@ import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

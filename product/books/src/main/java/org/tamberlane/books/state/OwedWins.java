@@ -6,8 +6,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.Parts;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -42,7 +42,7 @@ final class OwedWins {
     void add(NoticeFields notice, int shards) {
         if (bytes < MOST_BYTES / Math.max(1, shards)) {
             var out = new WireWriter();
-            Parts.writeNotice(out, notice.notice().in(Custody.NONE));
+            Notice.write(out, notice.notice().in(Custody.NONE));
             add(notice, out.toBytes());
         }
     }
@@ -89,6 +89,6 @@ final class OwedWins {
     }
 
     private NoticeFields decode(byte[] notice) {
-        return fields.set(Parts.readNotice(new WireReader(notice)));
+        return fields.set(Notice.read(new WireReader(notice)));
     }
 }

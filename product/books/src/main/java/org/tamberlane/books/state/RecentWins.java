@@ -10,7 +10,7 @@ import org.tamberlane.books.BidKey;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.snapshot.Page;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

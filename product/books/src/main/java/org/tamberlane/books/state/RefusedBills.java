@@ -3,8 +3,8 @@ package org.tamberlane.books.state;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 
 /**
  * The wins that were refused as past the horizon, and are not on record. Their exchange bills them all the same, so each

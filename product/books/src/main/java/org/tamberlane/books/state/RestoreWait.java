@@ -6,8 +6,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.BooksSettings;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -14,7 +14,7 @@ final class SettingsVotes {
     private final SortedMap<String, BooksSettings> byReplica = new TreeMap<>();
 
     /** Returns the reported settings if a majority of the members now has them. */
-    Optional<BooksSettings> count(Command.WallTime report) {
+    Optional<BooksSettings> count(TimeCommand.WallTime report) {
         BooksSettings settings = report.settings();
         if (settings == null) {
             return Optional.empty();

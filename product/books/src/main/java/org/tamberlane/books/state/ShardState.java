@@ -1,21 +1,20 @@
 package org.tamberlane.books.state;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.BidKey;
 import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
-import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
@@ -24,46 +23,31 @@ import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Definitions;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 
 /** All of a shard's state. Only {@link #apply} changes it; the rest of the public face is for reading. */
 public final class ShardState {
-    /** After a restore, ids count on from the wall time at rates that no shard reaches. */
-    private static final long LEASE_IDS_PER_SECOND = 64;
-
-    private static final long SEQUENCES_PER_MILLI = 1_000;
-
-    /** Under a clock that is behind, a restore skips at least this many ids, which the lost books may have used. */
-    private static final long LOST_LEASES = 1 << 16;
-
-    /** Half of all lease ids. */
-    private static final long SKIPPABLE_LEASES = 1L << 40;
-
-    /** A step after an outage is long, and gives the calendar no more work than one of this length. */
-    private static final long MOST_CALENDAR_MILLIS = 200;
-
-    private static final long CAMPAIGNS_PER_WALL_TIME = 100;
-
     final Timeline timeline = new Timeline();
     final History history;
     final CampaignTable campaigns;
-    private final CampaignEdits edits;
     final Claimants claimants;
-    private final Periods periods;
+    final Periods periods;
     final Leases leases;
     final KeptMoney kept;
     final Outcomes outcomes;
-    private final Lookahead lookahead;
+
+    final TimeHandler time;
+    private final NoticeHandler notices;
+    private final EditHandler edits;
+    private final EpochHandler epochChanges;
 
     /** Holds a notice that the leader asks about. */
     private final NoticeFields asked = new NoticeFields();
@@ -76,7 +60,6 @@ public final class ShardState {
         history = new History(historyLog);
         claimants = new Claimants(timeline, new SilentLeases(timeline, this::generationOf));
         campaigns = new CampaignTable(timeline, history, claimants);
-        edits = new CampaignEdits(timeline, campaigns);
         periods = new Periods(timeline, claimants, campaigns.accounts);
         leases = new Leases(timeline, campaigns, periods);
         kept = new KeptMoney(timeline, claimants, campaigns);
@@ -86,124 +69,47 @@ public final class ShardState {
                 campaigns,
                 new Charges(timeline, campaigns.accounts, leases, periods, claimants, kept),
                 claimants);
-        lookahead = new Lookahead(campaigns, leases, outcomes);
+        time = new TimeHandler(this);
+        notices = new NoticeHandler(this);
+        edits = new EditHandler(this);
+        epochChanges = new EpochHandler(this);
     }
 
-    public Result apply(Command command, WinSink winLog) {
-        return switch (command) {
-            case Command.Step step -> {
-                if (step.afterGap() && timeline.format() >= Format.LONG_CLAIMS) {
-                    timeline.lastGapMillis = timeline.ledgerMillis();
-                }
-                if (step.fromMillis() == timeline.ledgerMillis()) {
-                    long millis = Math.min(step.byMillis(), Command.Step.LONGEST_MILLIS);
-                    timeline.wallClock.step(millis);
-                    if (timeline.format() >= Format.SILENT_CLOCKS_RUN) {
-                        timeline.wallClock.ageReports(millis);
-                    }
-                    advance(millis);
-                    campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
-                    if (timeline.format() >= Format.RECORDS) {
-                        history.age(millis, timeline.settings().historyDays());
-                    }
-                }
-                yield Result.DONE;
-            }
-            case Command.WallTime time -> {
-                if (timeline.wallMillis() == 0 && timeline.format() >= Format.RECORDS) {
-                    epochs.found(time.wallMillis());
-                }
-                // Even a permit for which nothing has been granted yet may still be bid under.
-                boolean bidsMayBeOpen =
-                        (!campaigns.all().isEmpty() && !leases.all().isEmpty())
-                                || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
-                timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
-                if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)
-                        || (timeline.format() >= Format.DATE_RETURNS
-                                && timeline.wallClock.dispute(
-                                        time, !campaigns.all().isEmpty()))) {
-                    campaigns.calendar.goBack();
-                }
-                campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
-                yield Result.DONE;
-            }
-            case Command.Configure configure -> {
-                timeline.configure(
-                        configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
-                yield Result.DONE;
-            }
-            case Command.OpenLease open -> new Result.Answer(open.peer(), leases.add(open.open()));
-            case Command.Renew renew -> {
-                renew.renewal().reports().forEach(report -> campaigns.calendar.visitIfDue(report.campaign()));
-
-                Message answer = leases.renew(renew.renewal(), renew.allotments(), stops());
-                yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
-            }
-            case Command.Settle settle -> settle(settle, winLog);
-            case Command.Keep keep -> {
-                claimants.hear(keep.claims());
-                yield Result.DONE;
-            }
-            case Command.CountBids count -> {
-                timeline.sources.count(count.sent());
-                yield Result.DONE;
-            }
-            case Command.LearnZones learn -> {
-                campaigns.zones.learn(learn.zones());
-                yield Result.DONE;
-            }
-            case Command.Edit edit ->
-                recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
-            case Command.MarkScarce mark -> {
-                campaigns.markScarce(mark);
-                yield Result.DONE;
-            }
-            case Command.MarkPlan plan -> {
-                campaigns.markPlan(plan);
-                yield Result.DONE;
-            }
-            case Command.RestartPlan restart -> {
-                campaigns.restartPlan(restart);
-                yield Result.DONE;
-            }
-            case Command.Recall recall -> {
-                campaigns.recall(recall);
-                yield Result.DONE;
-            }
-            case Command.SetStanding standing -> {
-                campaigns.setStanding(standing);
-                yield Result.DONE;
-            }
-            case Command.Switch flip -> switches.turn(flip);
-            case Command.CopyTurns copy -> switches.copy(copy.turns());
-            case Command.Upgrade upgrade -> {
-                raiseFormat(upgrade.format());
-                yield Result.DONE;
-            }
-            case Command.Restore restore -> restore(restore);
+    public Result apply(Command any, WinSink winLog) {
+        return switch (any) {
+            case TimeCommand command -> time.apply(command);
+            case LeaseCommand command -> apply(command);
+            case PacerCommand command -> apply(command);
+            case NoticeCommand command -> notices.apply(command, winLog);
+            case EditCommand command -> edits.apply(command, winLog);
+            case EpochCommand command -> epochChanges.apply(command);
         };
     }
 
-    /** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
-    public void raiseFormat(int format) {
-        if (format > timeline.format()) {
-            boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
-            if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
-                campaigns.all().forEach(book -> book.sharedDays.releaseLostShares());
+    private Result apply(LeaseCommand command) {
+        return switch (command) {
+            case LeaseCommand.OpenLease open -> new Result.Answer(open.peer(), leases.add(open.open()));
+            case LeaseCommand.Renew renew -> {
+                renew.renewal().reports().forEach(report -> campaigns.calendar.visitIfDue(report.campaign()));
+                Message answer = leases.renew(renew.renewal(), renew.allotments(), stops());
+                yield answer == null ? Result.DONE : new Result.Answer(renew.peer(), answer);
             }
-            if (timeline.format() < Format.KEPT_FOR_CORRECTIONS && format >= Format.KEPT_FOR_CORRECTIONS) {
-                outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
-            }
-            if (timeline.format() < Format.LASTING_WINS && format >= Format.LASTING_WINS) {
-                outcomes.known.begin();
-            }
-            timeline.setFormat(format);
-            campaigns.all().forEach(book -> book.budget.copyToSums());
-            if (leavesFirstFormats) {
-                campaigns.migrateHistory();
-                campaigns.startSharingDays();
-            }
+        };
+    }
+
+    private Result apply(PacerCommand command) {
+        switch (command) {
+            case PacerCommand.MarkScarce mark -> campaigns.markScarce(mark);
+            case PacerCommand.MarkPlan plan -> campaigns.markPlan(plan);
+            case PacerCommand.RestartPlan restart -> campaigns.restartPlan(restart);
+            case PacerCommand.Recall recall -> campaigns.recall(recall);
+            case PacerCommand.SetStanding standing -> campaigns.setStanding(standing);
         }
+        return Result.DONE;
+    }
+
+    public void raiseFormat(int format) {
+        epochChanges.raiseFormat(format);
     }
 
     public History history() {
@@ -290,12 +196,12 @@ public final class ShardState {
     }
 
     /** Whether logging these could change anything. */
-    public boolean isNews(Message.Claims claims) {
+    public boolean isNews(NoticeMessage.Claims claims) {
         return claimants.isNews(claims);
     }
 
     /** Whether logging these could change anything. */
-    public boolean isNews(Message.BidsSent sent) {
+    public boolean isNews(NoticeMessage.BidsSent sent) {
         return timeline.format() >= Format.SOURCES && timeline.sources.isNews(sent);
     }
 
@@ -337,108 +243,8 @@ public final class ShardState {
         return outcomes.refusals();
     }
 
-    /** A raise pays for the wins that are owed before any of it can be granted. */
-    private Result edit(Command.Edit edit, WinSink winLog) {
-        Result result = edits.apply(edit);
-        if (result instanceof Result.Edited(List<WriteOutcome> written)) {
-            for (int i = 0; i < written.size(); i++) {
-                if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
-                    String id = edit.writes().get(i).campaign().id();
-                    outcomes.chargeOwed(Objects.requireNonNull(campaigns.byId().get(id)), winLog);
-                }
-            }
-        }
-        return result;
-    }
-
     private int generationOf(int campaign) {
         CampaignBook book = campaigns.get(campaign);
         return book == null ? 0 : book.listing.generation();
-    }
-
-    private void advance(long millis) {
-        for (long outlasting : timeline.outlastingNext(millis)) {
-            leases.all()
-                    .forEach(lease -> lease.rows().forEach(account -> periods.holdUntilClosing(account, outlasting)));
-        }
-        ClosedPeriods before = timeline.closedPeriods();
-        long period = Timeline.periodOf(timeline.ledgerMillis());
-        timeline.advance(millis, leases.watermarks);
-        leases.expireOverdue(claimants.silent);
-        boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
-        timeline.restoreWait.review(claimants);
-        LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
-        closings.forEach(claimants::noteClosing);
-        boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
-        boolean reviewsClaims = periodBegan || !closings.isEmpty() || claimsMayHaveEnded;
-        periods.closeDue(reviewsClaims);
-        if (reviewsClaims) {
-            kept.closeDue();
-        }
-        outcomes.forgetOld();
-        if (periodBegan) {
-            timeline.sources.review();
-            outcomes.forgetOwedOfFinalDays();
-        }
-    }
-
-    private Result settle(Command.Settle settle, WinSink winLog) {
-        Notices batch = settle.notices();
-        Map<BidKey, Finding> findings = new HashMap<>();
-        settle.findings().forEach(finding -> findings.put(finding.bid(), finding));
-
-        List<Receipt> receipts = new ArrayList<>(batch.notices().size());
-        long rowsBefore = winCount();
-        lookahead.start(batch.notices());
-        for (int left = batch.notices().size(); left > 0; left--) {
-            NoticeFields notice = lookahead.next();
-            Finding finding = null;
-            if (outcomes.needsFinding(notice)) {
-                finding = findings.get(BidKey.of(notice));
-                if (finding == null || !canRelyOn(finding)) {
-                    return Result.DONE;
-                }
-            }
-            receipts.add(outcomes.record(notice, finding, winLog));
-        }
-        int repeats = receipts.size() - (int) (winCount() - rowsBefore);
-        return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts, repeats));
-    }
-
-    private Result restore(Command.Restore restore) {
-        long backupMillis = timeline.wallMillis();
-        long restoreMillis = Math.max(restore.wallMillis(), backupMillis);
-        long leaseFloor = restoreMillis * LEASE_IDS_PER_SECOND / 1000;
-        int known = campaigns.all().size();
-        int epoch;
-        if (timeline.format() >= Format.RECORDS) {
-            long foreignFrom = Math.max(leases.nextId(), backupMillis * LEASE_IDS_PER_SECOND / 1000);
-            boolean clockIsBehind = leaseFloor <= foreignFrom;
-            long firstLease =
-                    leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
-            epoch = epochs.add(
-                    new Epochs.Restore(firstLease, known, restore.wallMillis(), restore.winLogEnd(), foreignFrom));
-        } else {
-            long firstLease = leases.expireAll(leaseFloor);
-            epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease));
-        }
-        campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
-        switches.stopEverything();
-        if (timeline.format() >= Format.RESTORE_WAITS) {
-            timeline.restoreWait.begin(campaigns.all(), leases.nextId(), restore.nonce() != Command.Restore.NO_NONCE);
-            leases.releaseAll();
-            claimants.silent.clear();
-            kept.releaseAll();
-        } else {
-            advance(restoreMillis - backupMillis);
-        }
-        return new Result.Restored(epoch, backupMillis, restoreMillis);
-    }
-
-    /** Only chance can part two such restores. Each takes a small share of the ids that are left, so they never run out. */
-    private static long leasesToSkip(Command.Restore restore, long fromLease) {
-        return restore.nonce() == Command.Restore.NO_NONCE
-                ? LOST_LEASES * (1 + restore.wallMillis() % 1_000)
-                : LOST_LEASES + restore.nonce() % Math.max(LOST_LEASES, (SKIPPABLE_LEASES - fromLease) / 256);
     }
 }

@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.IntUnaryOperator;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -8,8 +8,8 @@ import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -24,7 +24,7 @@ public final class SnapshotLayout {
         header.record(state.leases, (out, part) -> part.write(out));
         state.leases.watermarks.write(header);
         header.record(state.outcomes, (out, part) -> part.write(out));
-        header.record(state.switches.stops, Parts::writeStops);
+        header.record(state.switches.stops, Stops::write);
         state.epochs.writeRestores(header);
         List<Page> pages = new ArrayList<>(state.campaigns.all());
         header.number(pages.size())
@@ -73,7 +73,7 @@ public final class SnapshotLayout {
             state.leases.watermarks.read(header);
         }
         header.recordInto(state.outcomes::read);
-        state.switches.stops = header.record(Parts::readStops);
+        state.switches.stops = header.record(Stops::read);
         state.epochs.readRestores(header);
         List<CampaignBook> books = new ArrayList<>();
         for (int left = header.index(); left > 0; left--) {

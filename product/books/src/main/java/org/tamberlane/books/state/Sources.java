@@ -7,7 +7,7 @@ import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidCount;
-import org.tamberlane.escrow.message.Message.BidsSent;
+import org.tamberlane.escrow.message.NoticeMessage.BidsSent;
 import org.tamberlane.escrow.message.Winless;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -69,14 +69,16 @@ final class WallClock {
     /** The first step after a report may have begun before it, and so does not count. */
     private long leastMillisOf(String replica, long reportedMillis) {
         long ageMillis = ageByReplica.getOrDefault(replica, 0L);
-        return ageMillis > SILENT_MILLIS ? reportedMillis + ageMillis - Command.Step.LONGEST_MILLIS : reportedMillis;
+        return ageMillis > SILENT_MILLIS
+                ? reportedMillis + ageMillis - TimeCommand.Step.LONGEST_MILLIS
+                : reportedMillis;
     }
 
     /**
      * Follows {@link #report}, and returns whether the time went back. Clocks that were put right can't be told from
      * clocks that have fallen behind, and an earlier date has a fresh budget, so only books without campaigns go back.
      */
-    boolean dispute(Command.WallTime time, boolean hasCampaigns) {
+    boolean dispute(TimeCommand.WallTime time, boolean hasCampaigns) {
         if (millis >= reachedMillis - WELL_AHEAD_MILLIS) {
             errorMillis = 0;
         }
@@ -100,7 +102,7 @@ final class WallClock {
     }
 
     /** Returns whether the time went back. Under the first formats every reading was final. */
-    boolean report(Command.WallTime time, boolean isFinal) {
+    boolean report(TimeCommand.WallTime time, boolean isFinal) {
         millisByReplica.put(time.replica(), time.wallMillis());
         millisByReplica.keySet().retainAll(time.members());
         ageByReplica.remove(time.replica());

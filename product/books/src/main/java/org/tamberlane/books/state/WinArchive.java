@@ -18,7 +18,7 @@ import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.books.state.WinIndex.SectionKey;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

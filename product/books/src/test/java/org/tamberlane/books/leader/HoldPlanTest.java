@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.Command.Switch;
-import org.tamberlane.books.command.Command.Switch.Scope;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditCommand.Switch;
+import org.tamberlane.books.command.EditCommand.Switch.Scope;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.escrow.message.Stops;
@@ -22,10 +23,11 @@ class HoldPlanTest {
     @Test
     void aCopyHoldsItsStopsWhateverItStarts() {
         var started = turn(Scope.EVERYTHING, "", 2);
-        var copy = new Command.CopyTurns(List.of(started, turn(Scope.REGION, "a", 1), turn(Scope.EXCHANGE, "b", 3)));
+        var copy =
+                new EditCommand.CopyTurns(List.of(started, turn(Scope.REGION, "a", 1), turn(Scope.EXCHANGE, "b", 3)));
         assertThat(held(copy)).isEqualTo(new Stops(false, List.of("a"), List.of("b")));
 
-        copy = new Command.CopyTurns(List.of(turn(Scope.EVERYTHING, "", 1), turn(Scope.REGION, "a", 2)));
+        copy = new EditCommand.CopyTurns(List.of(turn(Scope.EVERYTHING, "", 1), turn(Scope.REGION, "a", 2)));
         assertThat(held(copy)).isEqualTo(Stops.EVERYTHING);
     }
 

@@ -7,7 +7,7 @@ import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.NoticeFields;
+import org.tamberlane.escrow.message.NoticeFields;
 
 class RecentWinsTest {
     @Test

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.bidder;
 import java.util.function.Predicate;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.wallet.Wallet;
 
@@ -65,7 +66,7 @@ public final class BidderShard {
     }
 
     public void receive(String broker, Message message, long nowNanos) {
-        if (message instanceof Message.Receipts receipts) {
+        if (message instanceof NoticeMessage.Receipts receipts) {
             route.gaveReceipts(broker, nowNanos);
             committer.receive(receipts, nowNanos);
         } else {

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.BidCount;
-import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Winless;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -110,7 +110,7 @@ public final class SourceWatch {
             if (!counts.isEmpty() && wallet.newestTerms().format() >= Format.SOURCES) {
                 outbox.send(
                         wallet.broker(),
-                        new Message.BidsSent(shard, random.nextLong(), fromStampByShard[shard], counts));
+                        new NoticeMessage.BidsSent(shard, random.nextLong(), fromStampByShard[shard], counts));
             }
             fromStampByShard[shard] = wallet.newestStampMillis();
         }

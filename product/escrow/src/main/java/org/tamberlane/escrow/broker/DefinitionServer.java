@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
+import org.tamberlane.escrow.message.DefinitionMessage.PackedDefinitions;
+import org.tamberlane.escrow.message.DefinitionPacking;
 import org.tamberlane.escrow.message.Feed;
-import org.tamberlane.escrow.message.Message.Definitions;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
-import org.tamberlane.escrow.message.Message.PackedDefinitions;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.DefinitionPacking;
 
 /**
  * A broker's copy of a shard's definitions, which it serves to bidders in turn. They all ask for the same pages, so each

@@ -7,13 +7,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.flow.SendWindow;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 import org.tamberlane.escrow.notice.NoticeSender;
-import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * Merges one lane of the bidders' batches for the leader, and splits the receipts again. What the window has no room for

@@ -3,9 +3,9 @@ package org.tamberlane.escrow.lease;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.Listing;
-import org.tamberlane.escrow.message.Message.Definitions;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
 import org.tamberlane.escrow.message.Outbox;
 
 /** Fetches definitions, a page at a time, until it has the newest one that a listing names. */

@@ -1,7 +1,7 @@
 package org.tamberlane.escrow.lease;
 
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Reply;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
 
 /**
  * The books that a holder's listings and definitions came from. It keeps those from one lease to the next, and other

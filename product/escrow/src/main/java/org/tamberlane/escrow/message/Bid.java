@@ -1,6 +1,9 @@
 package org.tamberlane.escrow.message;
 
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * All that is remembered of a bid. It travels in the notice URL's token, so no node keeps it.
@@ -110,5 +113,39 @@ public record Bid(
                 "",
                 epoch,
                 source);
+    }
+
+    public static void write(WireWriter out, Bid bid) {
+        out.number(bid.shard()).number(bid.campaign()).number(bid.generation()).number(bid.day());
+        out.number(bid.lease()).number(bid.thread()).number(bid.number()).number(bid.stampMillis());
+        out.number(bid.reservedNanoUsd()).number(bid.quantityMillionths()).number(bid.timeMillis());
+        out.text(bid.exchange()).text(bid.creative()).text(bid.requestId()).text(bid.impId());
+        if (out.has(Format.RECORDS)) {
+            out.number(bid.epoch());
+        }
+        if (out.has(Format.SOURCES)) {
+            out.number(bid.source());
+        }
+    }
+
+    public static Bid read(WireReader in) {
+        return new Bid(
+                in.index(),
+                in.index(),
+                in.index(),
+                in.index(),
+                in.amount(),
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.number(),
+                in.text(),
+                in.text(),
+                in.text(),
+                in.text(),
+                in.more() ? in.number() : Bid.UNTAGGED,
+                in.more() ? in.index() : Bid.NO_SOURCE);
     }
 }

@@ -1,5 +1,9 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
 /**
  * What some of a bidder's uncommitted wins have reserved in one account.
  *
@@ -18,5 +22,20 @@ public record Claim(AccountId account, long nanoUsd, long fromStampMillis) {
     /** A claim is only an upper bound, so a sum of them may stop at the largest amount. */
     public static long sum(long nanoUsd, long moreNanoUsd) {
         return nanoUsd + Math.min(moreNanoUsd, Long.MAX_VALUE - nanoUsd);
+    }
+
+    static void write(WireWriter out, Claim claim) {
+        AccountId account = claim.account();
+        out.number(account.brokerLease())
+                .number(account.campaign())
+                .number(account.generation())
+                .number(claim.nanoUsd());
+        if (out.has(Format.DATED_CLAIMS) && claim.fromStampMillis() > 0) {
+            out.number(claim.fromStampMillis());
+        }
+    }
+
+    static Claim read(WireReader in) {
+        return new Claim(new AccountId(in.amount(), in.index(), in.index()), in.amount(), in.more() ? in.amount() : 0);
     }
 }

@@ -1,5 +1,8 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
 /**
  * How much of a shard's log a broker has applied.
  *
@@ -11,5 +14,13 @@ public record FeedPosition(long listing, long stampMillis) {
 
     public boolean reaches(FeedPosition other) {
         return listing >= other.listing && stampMillis >= other.stampMillis;
+    }
+
+    public static void write(WireWriter out, FeedPosition position) {
+        out.number(position.listing()).number(position.stampMillis());
+    }
+
+    public static FeedPosition read(WireReader in) {
+        return new FeedPosition(in.amount(), in.amount());
     }
 }

@@ -1,6 +1,8 @@
 package org.tamberlane.escrow.message;
 
 import org.tamberlane.escrow.lease.Totals;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * What a holder wants for impressions that count as many. Part of such a bid's price is of no use, so a grantor meets
@@ -42,5 +44,13 @@ public record LargeWant(long leastNanoUsd, long mostNanoUsd) {
         return unspentNanoUsd >= leastNanoUsd
                 ? NONE
                 : new LargeWant(leastNanoUsd - unspentNanoUsd, mostNanoUsd - unspentNanoUsd);
+    }
+
+    static void write(WireWriter out, LargeWant want) {
+        out.number(want.leastNanoUsd()).number(want.mostNanoUsd());
+    }
+
+    static LargeWant read(WireReader in) {
+        return LargeWant.of(in.amount(), in.amount());
     }
 }

@@ -2,6 +2,8 @@ package org.tamberlane.escrow.message;
 
 import java.util.List;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * What the ledger tells holders with each permit, so that none of them goes by its own fleet file.
@@ -34,5 +36,28 @@ public record LedgerTerms(
             throw new IllegalStateException(
                     "shards: the ledger has " + shards + ", and this node's fleet file says " + shardsInFleetFile);
         }
+    }
+
+    public static void write(WireWriter out, LedgerTerms terms) {
+        out.number(terms.format())
+                .number(terms.shards())
+                .number(terms.winWindowMillis())
+                .number(terms.openFromMillis())
+                .number(terms.epoch())
+                .number(terms.closingBeforeMillis())
+                .number(terms.windowFromMillis())
+                .records(terms.withoutWins(), Winless::write);
+    }
+
+    public static LedgerTerms read(WireReader in) {
+        return new LedgerTerms(
+                in.index(),
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.number(),
+                in.amount(),
+                in.more() ? in.amount() : 0,
+                in.more() ? in.records(Winless::read) : List.of());
     }
 }

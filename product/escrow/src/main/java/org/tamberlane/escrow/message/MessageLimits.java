@@ -1,9 +1,9 @@
 package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Open;
-import org.tamberlane.escrow.message.Message.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Open;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.wire.Format;
 
 /**
@@ -53,7 +53,7 @@ public final class MessageLimits {
             case Open open ->
                 open.holder().length() <= LONGEST_NAME && open.region().length() <= LONGEST_NAME;
             case Renewal renewal -> renewal.reports().size() <= MOST_REPORTS;
-            case Message.BidsSent sent ->
+            case NoticeMessage.BidsSent sent ->
                 sent.counts().size() <= MOST_SOURCES
                         && sent.counts().stream()
                                 .allMatch(count -> count.bids() >= 0 && count.bids() <= Integer.MAX_VALUE);

@@ -1,5 +1,9 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
 /**
  * The outcome of a bid, from a verified token.
  *
@@ -7,6 +11,8 @@ package org.tamberlane.escrow.message;
  * @param timeMillis the wall time at which a bidder took the notice, for the win log only
  */
 public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Custody custody) {
+    private static final Kind[] KINDS = Kind.values();
+
     public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis) {
         this(kind, bid, costNanoUsd, timeMillis, Custody.NONE);
     }
@@ -31,5 +37,24 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Cust
                 case UNPRICED_WIN, FINAL_LOSS -> false;
             };
         }
+    }
+
+    public static void write(WireWriter out, Notice notice) {
+        boolean tooNew = notice.kind() == Notice.Kind.WIN_WITHOUT_MULTIPLIER && !out.has(Format.RECORDS);
+        out.choice(tooNew ? Notice.Kind.WIN : notice.kind()).record(notice.bid(), Bid::write);
+        out.number(notice.costNanoUsd()).number(notice.timeMillis());
+        if (out.has(Format.RECORDS)) {
+            Custody custody = notice.custody();
+            out.number(custody.taker()).number(custody.takenStampMillis()).flag(custody.forwarded());
+        }
+    }
+
+    public static Notice read(WireReader in) {
+        return new Notice(
+                in.choice(KINDS),
+                in.record(Bid::read),
+                in.amount(),
+                in.number(),
+                in.more() ? new Custody(in.amount(), in.amount(), in.flag()) : Custody.NONE);
     }
 }

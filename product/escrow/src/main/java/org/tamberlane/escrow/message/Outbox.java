@@ -10,6 +10,7 @@ public interface Outbox {
     /** Adds this node's wall time to each renewal. */
     static Outbox withClock(Outbox outbox, LongSupplier wallMillis) {
         return (peer, message) -> outbox.send(
-                peer, message instanceof Message.Renewal renewal ? renewal.seenAt(wallMillis.getAsLong()) : message);
+                peer,
+                message instanceof LeaseMessage.Renewal renewal ? renewal.seenAt(wallMillis.getAsLong()) : message);
     }
 }

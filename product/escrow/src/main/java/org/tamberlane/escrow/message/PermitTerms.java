@@ -1,6 +1,8 @@
 package org.tamberlane.escrow.message;
 
 import java.util.List;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * What a reply lets its holder do.
@@ -14,5 +16,14 @@ import java.util.List;
 public record PermitTerms(long nanos, long stampMillis, long loggedStampMillis, List<Integer> held) {
     public PermitTerms(long nanos, long stampMillis) {
         this(nanos, stampMillis, stampMillis, List.of());
+    }
+
+    static void write(WireWriter out, PermitTerms permit) {
+        out.number(permit.nanos()).number(permit.stampMillis()).number(permit.loggedStampMillis());
+        out.list(permit.held(), (item, campaign) -> item.number(campaign));
+    }
+
+    static PermitTerms read(WireReader in) {
+        return new PermitTerms(in.amount(), in.amount(), in.amount(), in.list(WireReader::index));
     }
 }

@@ -1,5 +1,9 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
 /**
  * A holder's running totals for one account.
  *
@@ -64,5 +68,38 @@ public record Report(
                 delaySeconds,
                 earlier.forfeitAgeMillis,
                 large);
+    }
+
+    public static void write(WireWriter out, Report report) {
+        out.number(report.campaign()).number(report.generation());
+        out.number(report.usedNanoUsd()).number(report.returnedNanoUsd()).number(report.wantedNanoUsd());
+        out.flag(report.urgent()).number(report.usedStampMillis());
+        if (out.has(Format.FORFEITS)) {
+            out.number(report.forfeitedNanoUsd());
+        }
+        if (out.has(Format.SHOWING_DELAYS)) {
+            out.number(report.delaySeconds());
+        }
+        if (out.has(Format.DATED_FORFEITS)) {
+            out.number(report.forfeitAgeMillis());
+        }
+        if (out.has(Format.LARGE_WANTS) && !report.large().isNone()) {
+            LargeWant.write(out, report.large());
+        }
+    }
+
+    public static Report read(WireReader in) {
+        return new Report(
+                in.index(),
+                in.index(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.flag(),
+                in.amount(),
+                in.more() ? in.number() : 0,
+                in.more() ? in.index() : 0,
+                in.more() ? in.amount() : 0,
+                in.more() ? LargeWant.read(in) : LargeWant.NONE);
     }
 }

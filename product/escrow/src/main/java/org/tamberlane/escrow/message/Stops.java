@@ -2,6 +2,8 @@ package org.tamberlane.escrow.message;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /** The stop switch. */
 public record Stops(boolean everything, List<String> regions, List<String> exchanges) {
@@ -24,5 +26,13 @@ public record Stops(boolean everything, List<String> regions, List<String> excha
 
     private static List<String> union(List<String> some, List<String> others) {
         return Stream.concat(some.stream(), others.stream()).distinct().toList();
+    }
+
+    public static void write(WireWriter out, Stops stops) {
+        out.flag(stops.everything()).list(stops.regions(), WireWriter::text).list(stops.exchanges(), WireWriter::text);
+    }
+
+    public static Stops read(WireReader in) {
+        return new Stops(in.flag(), in.list(WireReader::text), in.list(WireReader::text));
     }
 }

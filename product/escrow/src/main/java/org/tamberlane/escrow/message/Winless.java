@@ -1,6 +1,8 @@
 package org.tamberlane.escrow.message;
 
 import java.util.List;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * A {@link Bid#source} that has long had no new win in one shard.
@@ -25,5 +27,20 @@ public record Winless(int source, long bids, long wonStampMillis, List<Run> runs
             after -= stampMillis > wonStampMillis && run.fromStampMillis <= stampMillis ? run.bids : 0;
         }
         return after;
+    }
+
+    static void write(WireWriter out, Winless winless) {
+        out.number(winless.source()).number(winless.bids()).number(winless.wonStampMillis());
+        out.list(
+                winless.runs(),
+                (pair, run) -> pair.number(run.fromStampMillis()).number(run.bids()));
+    }
+
+    static Winless read(WireReader in) {
+        return new Winless(
+                in.index(),
+                in.number(),
+                in.more() ? in.number() : Winless.NEVER,
+                in.more() ? in.list(pair -> new Winless.Run(pair.amount(), pair.number())) : List.of());
     }
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.message.Message.Receipts;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /** A bidder's batches of wins, or of losses, whose senders wait for an answer. The control thread owns it. */
 final class AwaitedNotices {

@@ -1,7 +1,7 @@
 package org.tamberlane.escrow.notice;
 
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 
 /**
  * Lowers the share of requests that a bidder bids on while the ledger is working and still can't keep up with the wins.

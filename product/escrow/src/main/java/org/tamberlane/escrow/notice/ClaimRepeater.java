@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Outbox;
 
 /**

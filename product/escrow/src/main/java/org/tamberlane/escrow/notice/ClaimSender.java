@@ -11,7 +11,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
 
 /** Says what the uncommitted wins have reserved, for as long as any is overdue. The control thread owns it. */

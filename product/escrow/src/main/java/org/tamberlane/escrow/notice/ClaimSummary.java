@@ -13,7 +13,7 @@ import java.util.stream.Gatherers;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
 import org.tamberlane.escrow.wire.Format;
 

@@ -14,9 +14,9 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.wire.NoticeCursor;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.NoticeCursor;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /** One count, by taker, of the uncommitted wins up to some stamp. */
 final class DueWins {

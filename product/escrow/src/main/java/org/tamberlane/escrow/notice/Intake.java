@@ -3,9 +3,9 @@ package org.tamberlane.escrow.notice;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.message.Custody;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.notice.NoticeCommitter.Sender;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.PackedNotices;
 
 /**
  * Packs the notices that any thread adds into batches for the control thread. A message costs as much as dozens of

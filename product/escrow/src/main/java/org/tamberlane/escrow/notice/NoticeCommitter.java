@@ -7,12 +7,12 @@ import java.util.random.RandomGenerator;
 import org.tamberlane.escrow.flow.SendWindow.Step;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.NoticeFields;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /**
  * Gets one shard's notices committed, and tells each sender how that went. It never drops a win. One that has no receipt in

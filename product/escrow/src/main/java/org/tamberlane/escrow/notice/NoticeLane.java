@@ -1,6 +1,6 @@
 package org.tamberlane.escrow.notice;
 
-import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 
 /** The kinds of batch, most urgent first. Each has its own queue and window at every step, so that none waits behind a later one. */
 public enum NoticeLane {

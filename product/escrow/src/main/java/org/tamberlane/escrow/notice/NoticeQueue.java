@@ -2,7 +2,7 @@ package org.tamberlane.escrow.notice;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import org.tamberlane.escrow.message.Message.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 
 /**
  * One lane's batches at a broker or the leader. Wins leave in the order in which bidders took them, so that they wait

@@ -16,7 +16,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.PackedNotices;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /**
  * The wins that got no receipt in time, each once, until they are on record. They are offered to the ledger and to the

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.escrow.message.LedgerTerms;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.notice.DueWins.Due;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.PackedNotices;
 
 /** The uncommitted wins of one moment. The control thread lists them, and the {@link SpoolDisk#counter counter} reads them. */
 final class WaitingWins {

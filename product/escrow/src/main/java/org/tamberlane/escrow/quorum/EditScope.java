@@ -1,7 +1,7 @@
 package org.tamberlane.escrow.quorum;
 
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.Message.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.Hold;
 import org.tamberlane.escrow.message.Stops;
 
 /**

@@ -1,7 +1,7 @@
 package org.tamberlane.escrow.quorum;
 
-import org.tamberlane.escrow.message.Message.Return;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.QuorumMessage.Return;
 
 /** A leader knows a broker whose messages a follower passes on by both their names, and answers the same way back. */
 public final class Forwarding {

@@ -10,9 +10,9 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.Message.Hold;
-import org.tamberlane.escrow.message.Message.PermitQuery;
-import org.tamberlane.escrow.message.Message.PermitVote;
+import org.tamberlane.escrow.message.QuorumMessage.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
+import org.tamberlane.escrow.message.QuorumMessage.PermitVote;
 import org.tamberlane.escrow.message.Stops;
 
 /**

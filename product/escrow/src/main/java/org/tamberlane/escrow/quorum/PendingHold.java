@@ -10,8 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.Message.Hold;
-import org.tamberlane.escrow.message.Message.HoldNoted;
+import org.tamberlane.escrow.message.QuorumMessage.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.HoldNoted;
 
 /** A hold at the node that took the edit.  */
 public final class PendingHold {

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.Message.PermitQuery;
-import org.tamberlane.escrow.message.Message.PermitVote;
+import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
+import org.tamberlane.escrow.message.QuorumMessage.PermitVote;
 import org.tamberlane.escrow.message.Stops;
 
 /**

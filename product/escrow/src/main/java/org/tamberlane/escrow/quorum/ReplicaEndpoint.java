@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Forward;
-import org.tamberlane.escrow.message.Message.Hold;
-import org.tamberlane.escrow.message.Message.HoldNoted;
-import org.tamberlane.escrow.message.Message.PermitQuery;
-import org.tamberlane.escrow.message.Message.PermitVote.Route;
-import org.tamberlane.escrow.message.Message.Return;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.QuorumMessage.Forward;
+import org.tamberlane.escrow.message.QuorumMessage.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.HoldNoted;
+import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
+import org.tamberlane.escrow.message.QuorumMessage.PermitVote.Route;
+import org.tamberlane.escrow.message.QuorumMessage.Return;
 
 /**
  * What every replica of a shard does, whoever leads: it votes on brokers' permits, spreads the holds for the edits that

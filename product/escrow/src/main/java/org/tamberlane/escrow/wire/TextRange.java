@@ -8,9 +8,9 @@ import java.util.Arrays;
 public final class TextRange {
     private static final byte[] NONE = {};
 
-    byte[] bytes = NONE;
-    int from;
-    int to;
+    public byte[] bytes = NONE;
+    public int from;
+    public int to;
 
     @SuppressWarnings("ReferenceEquality")
     public TextRange set(byte[] newBytes, int newFrom, int newTo) {
@@ -45,7 +45,7 @@ public final class TextRange {
     }
 
     /** Whether its {@code String} has at most this length. */
-    boolean hasAtMost(int chars) {
+    public boolean hasAtMost(int chars) {
         return length() <= chars || toString().length() <= chars;
     }
 

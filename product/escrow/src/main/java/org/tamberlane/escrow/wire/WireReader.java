@@ -96,12 +96,12 @@ public final class WireReader {
         return into.set(buffer, position - length, position);
     }
 
-    int position() {
+    public int position() {
         return position;
     }
 
     /** All that was read since a position. */
-    TextRange since(int start) {
+    public TextRange since(int start) {
         return new TextRange().set(buffer, start, position);
     }
 
@@ -205,7 +205,7 @@ public final class WireReader {
         return upTo(largest, number());
     }
 
-    static long upTo(long largest, long value) {
+    public static long upTo(long largest, long value) {
         if (value < 0 || value > largest) {
             throw new MalformedException(value + " is out of range");
         }

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
+import org.tamberlane.escrow.message.DefinitionMessage.PackedDefinitions;
+import org.tamberlane.escrow.message.DefinitionPacking;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Definitions;
-import org.tamberlane.escrow.message.Message.FetchDefinitions;
-import org.tamberlane.escrow.message.Message.PackedDefinitions;
-import org.tamberlane.escrow.wire.DefinitionPacking;
 import org.tamberlane.escrow.wire.MalformedException;
 
 class DefinitionServerTest {

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Message.Receipts;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.notice.NoticeLane;
 

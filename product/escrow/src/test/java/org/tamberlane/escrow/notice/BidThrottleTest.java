@@ -6,7 +6,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Message.Receipts;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 
 /** An overload has just ended, and has left a spool of which most wins are repeats. */

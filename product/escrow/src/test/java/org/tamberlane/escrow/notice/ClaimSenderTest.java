@@ -20,12 +20,13 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Message.Claims;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 
 /** Ledger time starts at 1,000 s, and the window is 300 s. */
 class ClaimSenderTest {
@@ -239,7 +240,7 @@ class ClaimSenderTest {
             left -= batch.notices().size();
             batch.notices().forEach(win -> saved.add(win.bid().number()));
             var receipts = Collections.nCopies(batch.notices().size(), Receipt.SAVED);
-            committer.receive(new Message.Receipts(0, batch.batch(), receipts), nowNanos + 1);
+            committer.receive(new NoticeMessage.Receipts(0, batch.batch(), receipts), nowNanos + 1);
         }
     }
 

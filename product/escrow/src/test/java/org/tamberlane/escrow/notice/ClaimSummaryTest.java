@@ -16,10 +16,10 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Message.Claims;
+import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.DueWins.Due;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Wire;
 
 /** Claims as short as a ledger that is far behind gets them. Even campaigns have wins under lease 1, and odd ones under 2. */
 class ClaimSummaryTest {

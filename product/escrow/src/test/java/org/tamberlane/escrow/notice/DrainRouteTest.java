@@ -11,8 +11,8 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Definition;
-import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wallet.Wallet;
@@ -29,9 +29,9 @@ class DrainRouteTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withoutALeaseWinsGoToTheBrokerThatAnswers(boolean deadOneSeemsConnected) {
-        List<Message.Notices> atLiveBroker = new ArrayList<>();
+        List<NoticeMessage.Notices> atLiveBroker = new ArrayList<>();
         Outbox outbox = (broker, message) -> {
-            if (broker.equals("live") && message instanceof Message.Notices batch) {
+            if (broker.equals("live") && message instanceof NoticeMessage.Notices batch) {
                 atLiveBroker.add(batch);
             }
         };
@@ -51,8 +51,9 @@ class DrainRouteTest {
             shard.committer().submit(new Notice(Notice.Kind.WIN, bid, 1_000, 0), (_, given) -> outcomes.add(given), 0);
             shard.tick(nowNanos);
             disk.work();
-            for (Message.Notices batch : atLiveBroker) {
-                shard.receive("live", new Message.Receipts(0, batch.batch(), List.of(Receipt.SAVED)), nowNanos + 1);
+            for (NoticeMessage.Notices batch : atLiveBroker) {
+                shard.receive(
+                        "live", new NoticeMessage.Receipts(0, batch.batch(), List.of(Receipt.SAVED)), nowNanos + 1);
             }
             atLiveBroker.clear();
         }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 
 class NoticeSenderTest {
@@ -20,7 +20,11 @@ class NoticeSenderTest {
 
     private final List<Long> sent = new ArrayList<>();
     private final NoticeSender<String> sender = new NoticeSender<>(
-            0, (_, message) -> sent.add(((Message.Notices) message).batch()), SendWindow.Step.BIDDER_TO_BROKER, 1, 0);
+            0,
+            (_, message) -> sent.add(((NoticeMessage.Notices) message).batch()),
+            SendWindow.Step.BIDDER_TO_BROKER,
+            1,
+            0);
 
     @BeforeEach
     void sendThree() {
@@ -80,7 +84,7 @@ class NoticeSenderTest {
         while (sender.hasRoom()) {
             sender.send(ONE_WIN, "", "a", 0);
         }
-        var _ = sender.receive(new Message.Receipts(0, 1, List.of(Receipt.SAVED), 0, true, 0), 100 * MILLIS);
+        var _ = sender.receive(new NoticeMessage.Receipts(0, 1, List.of(Receipt.SAVED), 0, true, 0), 100 * MILLIS);
         sent.clear();
         for (String way : List.of("b", "c", "d", "e", "f")) {
             sender.repeat(way, 200 * MILLIS);
@@ -90,7 +94,7 @@ class NoticeSenderTest {
     }
 
     private void answer(long batch, long atMillis) {
-        var _ = sender.receive(new Message.Receipts(0, batch, List.of(Receipt.SAVED)), atMillis * MILLIS);
+        var _ = sender.receive(new NoticeMessage.Receipts(0, batch, List.of(Receipt.SAVED)), atMillis * MILLIS);
         sender.repeat("a", atMillis * MILLIS);
     }
 }

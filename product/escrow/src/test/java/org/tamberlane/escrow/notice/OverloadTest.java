@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 
 /** A committer whose bids win 2 s later, with a ledger that is far behind. */
@@ -23,7 +24,7 @@ class OverloadTest {
     private static final long STEP_MILLIS = 100;
     private static final int MOST_BIDS_A_STEP = 200;
 
-    private record Queued(Message.Notices batch, long dueMillis) {}
+    private record Queued(NoticeMessage.Notices batch, long dueMillis) {}
 
     private final ModelDisk disk = new ModelDisk(8_000, List.of());
     private final ArrayDeque<Queued> atLedger = new ArrayDeque<>();
@@ -76,10 +77,11 @@ class OverloadTest {
             committer.tick("broker", stampMillis, LedgerTerms.UNKNOWN, nowMillis * Terms.NANOS_PER_MILLI);
             disk.work();
             while (ledgerWorks && !atLedger.isEmpty() && atLedger.element().dueMillis <= nowMillis) {
-                Message.Notices batch = atLedger.remove().batch;
+                NoticeMessage.Notices batch = atLedger.remove().batch;
                 var receipts = Collections.nCopies(batch.notices().size(), Receipt.SAVED);
                 committer.receive(
-                        new Message.Receipts(0, batch.batch(), receipts), (nowMillis + 1) * Terms.NANOS_PER_MILLI);
+                        new NoticeMessage.Receipts(0, batch.batch(), receipts),
+                        (nowMillis + 1) * Terms.NANOS_PER_MILLI);
             }
             lowest = Math.min(lowest, committer.bidShare());
         }
@@ -87,7 +89,7 @@ class OverloadTest {
     }
 
     private void enqueue(Message message) {
-        if (message instanceof Message.Notices batch && seen.add(batch.batch())) {
+        if (message instanceof NoticeMessage.Notices batch && seen.add(batch.batch())) {
             atLedger.add(new Queued(batch, nowMillis + delayMillis));
         }
     }

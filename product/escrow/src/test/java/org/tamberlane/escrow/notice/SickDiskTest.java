@@ -18,6 +18,7 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 
 /** A committer whose disk is full or stalled while the ledger is out of reach. Senders wait while it is full. */
@@ -220,10 +221,10 @@ class SickDiskTest {
     }
 
     private void deliver(Message message) {
-        if (ledgerAnswers && message instanceof Message.Notices batch) {
+        if (ledgerAnswers && message instanceof NoticeMessage.Notices batch) {
             batch.notices().forEach(win -> onRecord.set((int) win.bid().number()));
             var receipts = Collections.nCopies(batch.notices().size(), Receipt.SAVED);
-            committer.receive(new Message.Receipts(0, batch.batch(), receipts), nowNanos + 1_000_000);
+            committer.receive(new NoticeMessage.Receipts(0, batch.batch(), receipts), nowNanos + 1_000_000);
         }
     }
 }

@@ -19,7 +19,6 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.escrow.wire.Parts;
 import org.tamberlane.escrow.wire.WireWriter;
 
 class TokensTest {
@@ -108,7 +107,7 @@ class TokensTest {
                     random.nextInt(1 << 30));
             long least = any.getAsLong();
             var out = new WireWriter().number(Format.RECORDS).text("k").choice(WIN);
-            byte[] signed = out.record(bid, Parts::writeBid).number(least).toBytes();
+            byte[] signed = out.record(bid, Bid::write).number(least).toBytes();
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret, "HmacSHA256"));
             byte[] whole = Arrays.copyOf(signed, signed.length + 16);

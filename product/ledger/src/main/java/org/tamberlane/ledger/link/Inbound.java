@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 
 /** Gathers a leader's answers, so that all of an entry's wake the links' thread once. One thread at a time may use it. */
 public final class LeaderOutbox implements Outbox {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.wire.Wire;
+import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.link.Link;

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CommandCheck;
 
@@ -44,7 +45,7 @@ final class AdminEntries {
     /** Never waits. {@code bytes} is the command's size in the log. */
     CompletableFuture<Result> submit(Command command, int bytes) {
         var waiting = new Waiting(command, new CompletableFuture<>());
-        boolean isSmall = command instanceof Command.Edit && bytes <= SMALL_BYTES;
+        boolean isSmall = command instanceof EditCommand.Edit && bytes <= SMALL_BYTES;
         (isSmall ? small : large).add(waiting);
         if (!isSmall || isFirstSinceTaken.getAndSet(false)) {
             wake.run();
@@ -102,7 +103,7 @@ final class AdminEntries {
 
     private boolean isReady(Queue<Waiting> queue) {
         Waiting next = queue.peek();
-        return next != null && !(holdsEdits && next.command instanceof Command.Edit);
+        return next != null && !(holdsEdits && next.command instanceof EditCommand.Edit);
     }
 
     private List<Waiting> take(Queue<Waiting> queue, int most) {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.ResultCodec;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.wire.QuorumParts;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -12,13 +11,13 @@ import org.tamberlane.escrow.wire.WireWriter;
 record Committed(Result result, FeedPosition position) {
     static Committed decode(byte[] bytes) {
         var in = new WireReader(bytes);
-        return new Committed(ResultCodec.decode(in.bytes()).getFirst(), in.record(QuorumParts::readPosition));
+        return new Committed(ResultCodec.decode(in.bytes()).getFirst(), in.record(FeedPosition::read));
     }
 
     byte[] encode() {
         return new WireWriter()
                 .bytes(ResultCodec.encode(List.of(result)))
-                .record(position, QuorumParts::writePosition)
+                .record(position, FeedPosition::write)
                 .toBytes();
     }
 }

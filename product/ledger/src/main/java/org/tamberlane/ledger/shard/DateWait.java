@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 
 /**
  * Keeps edits back after an outage that may have crossed a midnight, until the books have the time. Otherwise a budget
@@ -53,7 +54,7 @@ final class DateWait {
     /** Takes the leader's commands once they are in the log, ahead of any edit that still waits. */
     void appended(List<Command> entry) {
         for (Command command : entry) {
-            if (isOn && command instanceof Command.WallTime time) {
+            if (isOn && command instanceof TimeCommand.WallTime time) {
                 reportsByReplica.merge(time.replica(), 1, Integer::sum);
                 long sure = reportsByReplica.values().stream()
                         .filter(reports -> reports >= SURE_REPORTS)

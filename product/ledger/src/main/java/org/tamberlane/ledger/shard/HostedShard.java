@@ -18,7 +18,9 @@ import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.HoldPlan;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
@@ -99,7 +101,7 @@ public final class HostedShard implements Shard {
                 edit.checkMajority();
                 if (!hearsLeader()) {
                     // It commits once any replica has a leader, which tells an election from a broken link.
-                    var _ = edit.submit(new Command.Edit(self, List.of(CampaignWrite.read(""))), () -> {});
+                    var _ = edit.submit(new EditCommand.Edit(self, List.of(CampaignWrite.read(""))), () -> {});
                     if (!hearsLeader()) {
                         throw new UnavailableException("shard " + books.shard() + ": this node can't reach the leader");
                     }
@@ -125,7 +127,7 @@ public final class HostedShard implements Shard {
     }
 
     /** Passes a wall time to the leader, and waits for nothing: the leader may be one that will never answer. */
-    void report(Command.WallTime time) throws IOException {
+    void report(TimeCommand.WallTime time) throws IOException {
         String leaderName = leaderName();
         if (leaderName.equals(self)) {
             leader.report(time);

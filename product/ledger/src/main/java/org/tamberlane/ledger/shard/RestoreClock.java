@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 
 /** The time of a restore, from which new lease and bid ids count on. A minority of wrong clocks can't move it. */
 final class RestoreClock {
@@ -18,9 +18,9 @@ final class RestoreClock {
     private boolean hasWarned;
 
     /** Empty until a majority of the members agree, or all have reported. */
-    OptionalLong read(List<Command.WallTime> reports, int members) {
+    OptionalLong read(List<TimeCommand.WallTime> reports, int members) {
         long[] times = reports.stream()
-                .mapToLong(Command.WallTime::wallMillis)
+                .mapToLong(TimeCommand.WallTime::wallMillis)
                 .sorted()
                 .toArray();
         boolean majorityAgrees = IntStream.range(members / 2, times.length)

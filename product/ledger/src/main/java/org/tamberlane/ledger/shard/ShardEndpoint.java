@@ -13,6 +13,7 @@ import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
@@ -71,7 +72,7 @@ public final class ShardEndpoint {
                 self,
                 this::view,
                 (peer, message) -> {
-                    if (message instanceof Message.Hold) {
+                    if (message instanceof QuorumMessage.Hold) {
                         holds.add(() -> peers.send(peer, message));
                     } else if (peers.isConnected(peer)) {
                         peers.send(peer, message);

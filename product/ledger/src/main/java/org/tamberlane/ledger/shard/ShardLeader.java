@@ -20,11 +20,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.Forwarding;
 import org.tamberlane.escrow.wire.Format;
@@ -50,7 +53,7 @@ public final class ShardLeader {
     private final LeaderOutbox brokers;
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
-    private final Map<String, Command.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
+    private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
     private final Semaphore alarms = new Semaphore(0);
     private final RestoreClock restoreClock = new RestoreClock();
     private volatile Consumer<Throwable> onFailure = _ -> {};
@@ -101,7 +104,7 @@ public final class ShardLeader {
     public void receive(String peer, Message message) {
         if (elected) {
             var _ = inbox.offer(new Received(peer, message));
-            if (message instanceof Message.FetchDefinitions) {
+            if (message instanceof DefinitionMessage.FetchDefinitions) {
                 alarms.release();
             }
         }
@@ -128,7 +131,7 @@ public final class ShardLeader {
     }
 
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */
-    void report(Command.WallTime time) {
+    void report(TimeCommand.WallTime time) {
         wallTimeByReplica.put(time.replica(), time);
     }
 
@@ -236,7 +239,7 @@ public final class ShardLeader {
                 return;
             }
             restoring = true;
-            var restore = new Command.Restore(
+            var restore = new EpochCommand.Restore(
                     wallMillis.getAsLong(), books.winLog().endOffset(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
             // Whatever the backup's format, as the older rules lose track of open bids. Every node was stopped anyway.
             var _ = append(term, CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))))

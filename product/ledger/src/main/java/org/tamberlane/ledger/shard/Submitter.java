@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.Peers;
@@ -73,7 +74,7 @@ record Submitter(
     }
 
     private CompletableFuture<Committed> commitHere(Command command, int bytes) {
-        if (command instanceof Command.WallTime time) {
+        if (command instanceof TimeCommand.WallTime time) {
             leader.report(time);
             return CompletableFuture.completedFuture(new Committed(Result.DONE, books.feedPosition()));
         }

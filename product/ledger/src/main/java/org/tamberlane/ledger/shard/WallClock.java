@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.BooksSettings;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.SteadyClock;
 import org.tamberlane.node.Watcher;
 
@@ -42,7 +42,7 @@ public final class WallClock {
     /** Returns the milliseconds until the next report. */
     private long report(String self, BooksSettings settings, HostedShard shard) {
         try {
-            shard.report(new Command.WallTime(
+            shard.report(new TimeCommand.WallTime(
                     self,
                     clock.read(System.currentTimeMillis(), System.nanoTime()),
                     shard.log().status().members(),

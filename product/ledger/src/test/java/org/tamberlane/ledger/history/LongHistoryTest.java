@@ -21,6 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
@@ -28,8 +31,8 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Message.Notices;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 
@@ -111,7 +114,7 @@ class LongHistoryTest {
                         .map(each -> each.withOutline(each.outline().withDailyBudget(budget)))
                         .map(each -> new CampaignWrite(each, CampaignWrite.ANY_VERSION))
                         .toList();
-                apply(List.of(new Command.Edit("optimiser", writes)));
+                apply(List.of(new EditCommand.Edit("optimiser", writes)));
             }
             if (hour == 12) {
                 win(day);
@@ -145,14 +148,14 @@ class LongHistoryTest {
                         Bid.NO_SOURCE))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, 1 + day, 0))
                 .toList();
-        apply(List.of(new Command.Settle("broker", new Notices(0, day, wins))));
+        apply(List.of(new NoticeCommand.Settle("broker", new Notices(0, day, wins))));
     }
 
     private void passAnHour() {
         long start = books.state().timeline().ledgerMillis();
         List<Command> steps = new ArrayList<>();
-        for (long millis = 0; millis < HOUR_MILLIS; millis += Command.Step.LONGEST_MILLIS) {
-            steps.add(new Command.Step(start + millis, Command.Step.LONGEST_MILLIS));
+        for (long millis = 0; millis < HOUR_MILLIS; millis += TimeCommand.Step.LONGEST_MILLIS) {
+            steps.add(new TimeCommand.Step(start + millis, TimeCommand.Step.LONGEST_MILLIS));
         }
         apply(steps);
         wallMillis += HOUR_MILLIS;
@@ -162,7 +165,7 @@ class LongHistoryTest {
     }
 
     private void reportWallTime() {
-        apply(List.of(new Command.WallTime("a", wallMillis, List.of("a"))));
+        apply(List.of(new TimeCommand.WallTime("a", wallMillis, List.of("a"))));
     }
 
     private void apply(List<Command> commands) {

@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 
 class DateWaitTest {
     private static final long MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
@@ -57,7 +57,7 @@ class DateWaitTest {
 
     private void report(String... replicas) {
         for (String replica : replicas) {
-            wait.appended(List.of(new Command.WallTime(replica, AFTER, List.of("a", "b", "c", "d", "e"))));
+            wait.appended(List.of(new TimeCommand.WallTime(replica, AFTER, List.of("a", "b", "c", "d", "e"))));
         }
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.TimeCommand;
 
 class RestoreClockTest {
     private static final long AHEAD = 864_000_000;
@@ -36,9 +36,9 @@ class RestoreClockTest {
         assertThat(clock.read(reports(100, AHEAD, 2 * AHEAD), 3)).hasValue(AHEAD);
     }
 
-    private static List<Command.WallTime> reports(long... millis) {
+    private static List<TimeCommand.WallTime> reports(long... millis) {
         return LongStream.of(millis)
-                .mapToObj(each -> new Command.WallTime("at " + each, each, List.of()))
+                .mapToObj(each -> new TimeCommand.WallTime("at " + each, each, List.of()))
                 .toList();
     }
 }

@@ -1,4 +1,6 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
+
+import org.tamberlane.escrow.wire.WireReader;
 
 /** Steps through {@link PackedNotices}, and makes no garbage for a notice. Its texts are valid until the next step. */
 public final class NoticeCursor extends NoticeFields {

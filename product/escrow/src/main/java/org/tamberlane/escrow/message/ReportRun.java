@@ -1,7 +1,8 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.message.LargeWant;
-import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /** A renewal's reports, in about half the bytes of their records. An instance either writes or reads one run. */
 final class ReportRun {
@@ -47,7 +48,7 @@ final class ReportRun {
             out.number(report.forfeitAgeMillis());
         }
         if ((flags & LARGE) != 0) {
-            Parts.writeLargeWant(out, report.large());
+            LargeWant.write(out, report.large());
         }
     }
 
@@ -70,6 +71,6 @@ final class ReportRun {
                 (flags & FORFEITS) != 0 ? in.money() : 0,
                 (flags & DELAY) != 0 ? in.index() : 0,
                 (flags & FORFEITS) != 0 && datesForfeits ? in.amount() : 0,
-                (flags & LARGE) != 0 ? Parts.readLargeWant(in) : LargeWant.NONE);
+                (flags & LARGE) != 0 ? LargeWant.read(in) : LargeWant.NONE);
     }
 }

@@ -1,7 +1,11 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.TextRange;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * Texts that never recur, such as requests' ids. UUIDs and other hexadecimal ones take half a byte a digit, and the rest

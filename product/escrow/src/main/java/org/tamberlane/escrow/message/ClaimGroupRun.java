@@ -1,8 +1,9 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
-import org.tamberlane.escrow.message.ClaimGroup;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /** The groups of one message of claims. Each has its campaigns as a bitmap or as differences. An instance reads one run. */
 final class ClaimGroupRun {

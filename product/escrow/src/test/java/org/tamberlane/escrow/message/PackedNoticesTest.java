@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +10,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Message.Notices;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.wire.Format;
 
 class PackedNoticesTest {
     private static final List<String> PIECES = List.of("a", "b", "é", "è", "€", "😀", "😁", "x".repeat(60));

@@ -1,6 +1,10 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import java.util.Arrays;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.TextRange;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * Texts that recur, such as creatives' ids. Each is spelled once and numbered after that. An instance either writes or

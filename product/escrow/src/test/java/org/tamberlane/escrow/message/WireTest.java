@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,36 +11,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.escrow.message.AccountId;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.BidCount;
-import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Definition;
-import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.Grant;
-import org.tamberlane.escrow.message.LedgerTerms;
-import org.tamberlane.escrow.message.Listing;
-import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.message.PermitTerms;
-import org.tamberlane.escrow.message.Receipt;
-import org.tamberlane.escrow.message.Report;
-import org.tamberlane.escrow.message.Standing;
-import org.tamberlane.escrow.message.Stops;
-import org.tamberlane.escrow.message.Winless;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 class WireTest {
     static List<Message> messages() {
         var bid = new Bid(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, "exchange", "créative", "request", "imp");
         return List.of(
-                new Message.Open(1, -2, "holder", "region"),
-                new Message.Opened(1, Long.MIN_VALUE, 3),
-                new Message.Renewal(1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
-                new Message.Renewal(
+                new LeaseMessage.Open(1, -2, "holder", "region"),
+                new LeaseMessage.Opened(1, Long.MIN_VALUE, 3),
+                new LeaseMessage.Renewal(
+                        1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
+                new LeaseMessage.Renewal(
                         1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14, true, 15, 16),
-                new Message.Reply(
+                new LeaseMessage.Reply(
                         1,
                         2,
                         3,
@@ -61,14 +47,14 @@ class WireTest {
                                 19,
                                 22,
                                 List.of(new Winless(20, -21, 23, List.of(new Winless.Run(24, -25)))))),
-                new Message.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
-                new Message.Ended(1, 2),
-                new Message.FetchDefinitions(1, 2, true),
-                new Message.PackedDefinitions(1, 2, 3, new byte[40]),
-                new Message.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),
-                new Message.Notices(
+                new NoticeMessage.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
+                new LeaseMessage.Ended(1, 2),
+                new DefinitionMessage.FetchDefinitions(1, 2, true),
+                new DefinitionMessage.PackedDefinitions(1, 2, 3, new byte[40]),
+                new DefinitionMessage.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),
+                new NoticeMessage.Notices(
                         1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13, new Custody(14, 15, true)))),
-                new Message.Claims(
+                new NoticeMessage.Claims(
                         1,
                         2,
                         3,
@@ -79,9 +65,9 @@ class WireTest {
                         List.of(
                                 new ClaimGroup(1, 2, 3, IntList.of(0, 1, 9)),
                                 new ClaimGroup(4, 0, Long.MAX_VALUE, IntList.of(5, 70_000)))),
-                new Message.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
-                new Message.PermitQuery(1, -2, new FeedPosition(3, 4), true),
-                new Message.PermitVote(
+                new NoticeMessage.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
+                new QuorumMessage.PermitQuery(1, -2, new FeedPosition(3, 4), true),
+                new QuorumMessage.PermitVote(
                         1,
                         -2,
                         3,
@@ -89,22 +75,22 @@ class WireTest {
                         List.of(5),
                         List.of(List.of("a", "b"), List.of("c")),
                         6,
-                        Message.PermitVote.Route.FORWARDS,
+                        QuorumMessage.PermitVote.Route.FORWARDS,
                         7,
                         new Stops(false, List.of("a"), List.of("b"))),
-                new Message.Hold(
+                new QuorumMessage.Hold(
                         1,
                         -2,
                         -3,
-                        Message.Hold.EVERY_CAMPAIGN,
+                        QuorumMessage.Hold.EVERY_CAMPAIGN,
                         false,
                         null,
                         false,
                         new Stops(false, List.of("a"), List.of("b"))),
-                new Message.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
-                new Message.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true),
-                new Message.Forward(1, "broker", new Message.FetchDefinitions(1, 2, false)),
-                new Message.Return(1, "broker", new Message.Ended(1, 2)));
+                new QuorumMessage.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
+                new QuorumMessage.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true),
+                new QuorumMessage.Forward(1, "broker", new DefinitionMessage.FetchDefinitions(1, 2, false)),
+                new QuorumMessage.Return(1, "broker", new LeaseMessage.Ended(1, 2)));
     }
 
     @ParameterizedTest
@@ -132,16 +118,16 @@ class WireTest {
                 0,
                 (hold, _) -> hold.number(1)
                         .number(2)
-                        .number(Message.Hold.EVERY_CAMPAIGN)
+                        .number(QuorumMessage.Hold.EVERY_CAMPAIGN)
                         .flag(false)
                         .flag(false)
                         .flag(false));
-        out.record(0, (query, _) -> query.number(1).record(FeedPosition.START, QuorumParts::writePosition));
+        out.record(0, (query, _) -> query.number(1).record(FeedPosition.START, FeedPosition::write));
         var in = new WireReader(out.toBytes());
         in.header("test");
 
-        assertThat(in.record(hold -> QuorumParts.readHold(hold, 0)).only()).isEqualTo(Stops.EVERYTHING);
-        assertThat(in.record(query -> QuorumParts.readQuery(query, 0)).takesStops())
+        assertThat(in.record(hold -> QuorumMessage.Hold.read(hold, 0)).only()).isEqualTo(Stops.EVERYTHING);
+        assertThat(in.record(query -> QuorumMessage.PermitQuery.read(query, 0)).takesStops())
                 .isFalse();
     }
 
@@ -155,12 +141,12 @@ class WireTest {
     void aReaderPassesOverFieldsThatWereAddedToARecord(int addedBytes) {
         List<Grant> grants = List.of(new Grant(1, 2, 300), new Grant(4, 5, 600));
         var out = new WireWriter().records(grants, (item, grant) -> {
-            Parts.writeGrant(item, grant);
+            Grant.write(item, grant);
             item.bytes(new byte[addedBytes]);
         });
         var in = new WireReader(out.text("next").toBytes());
 
-        assertThat(in.records(Parts::readGrant)).isEqualTo(grants);
+        assertThat(in.records(Grant::read)).isEqualTo(grants);
         assertThat(in.text()).isEqualTo("next");
     }
 

@@ -1,12 +1,10 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.TextRange;
 
 /** All that a {@link Notice} says, in an object that is filled again and again. */
 public class NoticeFields {

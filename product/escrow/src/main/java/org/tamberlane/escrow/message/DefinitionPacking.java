@@ -1,11 +1,14 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import java.io.ByteArrayOutputStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
-import org.tamberlane.escrow.message.Message.Definitions;
-import org.tamberlane.escrow.message.Message.PackedDefinitions;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.PackedDefinitions;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /** A page of definitions as its records, deflated. Campaigns repeat much of each other's markup and lists. */
 public final class DefinitionPacking {
@@ -15,9 +18,8 @@ public final class DefinitionPacking {
     private DefinitionPacking() {}
 
     public static PackedDefinitions pack(Definitions page) {
-        byte[] records = new WireWriter()
-                .records(page.definitions(), Parts::writeDefinition)
-                .toBytes();
+        byte[] records =
+                new WireWriter().records(page.definitions(), Definition::write).toBytes();
         var packed = new ByteArrayOutputStream();
         try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
             deflater.setInput(records);
@@ -40,6 +42,6 @@ public final class DefinitionPacking {
         } catch (DataFormatException e) {
             throw new MalformedException("a page of definitions is damaged: " + e.getMessage());
         }
-        return new Definitions(page.shard(), page.after(), new WireReader(records).records(Parts::readDefinition));
+        return new Definitions(page.shard(), page.after(), new WireReader(records).records(Definition::read));
     }
 }

@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,12 +15,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
-import org.tamberlane.escrow.message.LargeWant;
-import org.tamberlane.escrow.message.Message;
-import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.MalformedException;
 
 class PackedMessagesTest {
     private static final String A_UUID = "0f8fad5b-d9cb-469f-a165-70867728950e";
@@ -78,7 +74,8 @@ class PackedMessagesTest {
 
     @Example
     void aFewBytesCannotStandForMillionsOfNotices() {
-        byte[] bytes = packed(new Message.Notices(0, 1, Collections.nCopies(200_001, usual(new Random(1), false))));
+        byte[] bytes =
+                packed(new NoticeMessage.Notices(0, 1, Collections.nCopies(200_001, usual(new Random(1), false))));
 
         assertThatThrownBy(() -> Wire.decode(bytes)).isInstanceOf(MalformedException.class);
     }
@@ -87,7 +84,7 @@ class PackedMessagesTest {
     void usualNoticesTakeUnderTwoFifthsOfTheirRecords() {
         var random = new Random(1);
         for (boolean wins : List.of(true, false)) {
-            var batch = new Message.Notices(
+            var batch = new NoticeMessage.Notices(
                     0, 1, Stream.generate(() -> usual(random, wins)).limit(100).toList());
 
             assertThat(packed(batch).length).isLessThan(Wire.encode(batch).length * 2 / 5);
@@ -135,8 +132,9 @@ class PackedMessagesTest {
                     1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0, 5, LargeWant.NONE));
         }
         return List.of(
-                new Message.Notices(1, 2, drawMany(Notice.class, random)),
-                new Message.Renewal(1, 2, 3, 4, 5, false, Message.Renewal.NO_WATERMARK, reports, 7, 8, true, 0));
+                new NoticeMessage.Notices(1, 2, drawMany(Notice.class, random)),
+                new LeaseMessage.Renewal(
+                        1, 2, 3, 4, 5, false, LeaseMessage.Renewal.NO_WATERMARK, reports, 7, 8, true, 0));
     }
 
     private static <T> List<T> drawMany(Class<T> type, Random random) {

@@ -1,11 +1,13 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.message.MessageLimits;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.TextRange;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * Notices as one or more {@link NoticeRun}s. A bidder packs each once, and brokers and the leader pass the bytes on. They
@@ -120,7 +122,7 @@ public final class PackedNotices extends AbstractList<Notice> {
 
     public static PackedNotices read(WireReader in, int format) {
         if (format < Format.PACKED_MESSAGES) {
-            return of(in.records(Parts::readNotice));
+            return of(in.records(Notice::read));
         }
         int count = (int) WireReader.upTo(MOST_NOTICES, in.number());
         int start = in.position();
@@ -136,9 +138,7 @@ public final class PackedNotices extends AbstractList<Notice> {
             return out.number(size()).raw(bytes, 0, bytes.length);
         }
         NoticeRun run = new NoticeRun(false);
-        return format >= Format.PACKED_MESSAGES
-                ? out.list(unpack(), run::write)
-                : out.records(unpack(), Parts::writeNotice);
+        return format >= Format.PACKED_MESSAGES ? out.list(unpack(), run::write) : out.records(unpack(), Notice::write);
     }
 
     public NoticeCursor cursor() {

@@ -1,11 +1,14 @@
-package org.tamberlane.escrow.wire;
+package org.tamberlane.escrow.message;
 
-import static org.tamberlane.escrow.wire.NoticeFields.HAS_TEXTS;
-import static org.tamberlane.escrow.wire.NoticeFields.NUMBERS;
-import static org.tamberlane.escrow.wire.NoticeFields.OTHER_COST;
+import static org.tamberlane.escrow.message.NoticeFields.HAS_TEXTS;
+import static org.tamberlane.escrow.message.NoticeFields.NUMBERS;
+import static org.tamberlane.escrow.message.NoticeFields.OTHER_COST;
 
 import java.util.Arrays;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * Notices as their differences from the one before, which makes them a quarter to a third as long. Each starts with a

@@ -1,0 +1,50 @@
+package org.tamberlane.books.command;
+
+import org.tamberlane.escrow.wire.WireReader;
+
+/** The order is part of the format, so a new type goes last. */
+public enum CommandType {
+    STEP,
+    WALL_TIME,
+    CONFIGURE,
+    OPEN_LEASE,
+    RENEW,
+    SETTLE,
+    EDIT,
+    SWITCH,
+    RESTORE,
+    MARK_SCARCE,
+    LEARN_ZONES,
+    UPGRADE,
+    KEEP,
+    SET_STANDING,
+    MARK_PLAN,
+    RECALL,
+    COUNT_BIDS,
+    COPY_TURNS,
+    RESTART_PLAN;
+
+    Command read(WireReader in, int format) {
+        return switch (this) {
+            case STEP -> TimeCommand.Step.read(in);
+            case WALL_TIME -> TimeCommand.WallTime.read(in);
+            case CONFIGURE -> TimeCommand.Configure.read(in);
+            case OPEN_LEASE -> LeaseCommand.OpenLease.read(in);
+            case RENEW -> LeaseCommand.Renew.read(in, format);
+            case SETTLE -> NoticeCommand.Settle.read(in);
+            case EDIT -> EditCommand.Edit.read(in);
+            case SWITCH -> EditCommand.Switch.read(in);
+            case RESTORE -> EpochCommand.Restore.read(in);
+            case MARK_SCARCE -> PacerCommand.MarkScarce.read(in);
+            case LEARN_ZONES -> TimeCommand.LearnZones.read(in);
+            case UPGRADE -> EpochCommand.Upgrade.read(in);
+            case KEEP -> NoticeCommand.Keep.read(in);
+            case SET_STANDING -> PacerCommand.SetStanding.read(in);
+            case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
+            case RECALL -> PacerCommand.Recall.read(in);
+            case COUNT_BIDS -> NoticeCommand.CountBids.read(in);
+            case COPY_TURNS -> EditCommand.CopyTurns.read(in);
+            case RESTART_PLAN -> PacerCommand.RestartPlan.read(in);
+        };
+    }
+}

@@ -1,0 +1,93 @@
+package org.tamberlane.books.command;
+
+import org.tamberlane.escrow.message.Standing;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** What the pacer proposes, apart from grants. */
+public sealed interface PacerCommand extends Command {
+    /** The pacer tells holders whether to give back idle money. It moves none itself. */
+    record MarkScarce(int campaign, int generation, boolean scarce) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.MARK_SCARCE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(campaign).number(generation).flag(scarce);
+        }
+
+        static MarkScarce read(WireReader in) {
+            return new MarkScarce(in.index(), in.index(), in.flag());
+        }
+    }
+
+    /** The pacer tells holders how many bids to keep ready. It moves no money either. */
+    record SetStanding(int campaign, int generation, Standing standing) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.SET_STANDING;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            standing.write(out.number(campaign).number(generation));
+        }
+
+        static SetStanding read(WireReader in) {
+            return new SetStanding(in.index(), in.index(), Standing.read(in));
+        }
+    }
+
+    /** The pacer notes where a day's plan stands, for the next leader and for readers. */
+    record MarkPlan(int campaign, int epochDay, PlanMark mark) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.MARK_PLAN;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(campaign).number(epochDay).record(mark, PlanMark::write);
+        }
+
+        static MarkPlan read(WireReader in) {
+            return new MarkPlan(in.index(), in.index(), in.record(PlanMark::read));
+        }
+    }
+
+    /** The pacer starts a plan again that began at a wall time which has not come, since the clocks were ahead. */
+    record RestartPlan(int campaign) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.RESTART_PLAN;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(campaign);
+        }
+
+        static RestartPlan read(WireReader in) {
+            return new RestartPlan(in.index());
+        }
+    }
+
+    /** The pacer calls back all of a generation's money that is not yet bid, as a cut does. */
+    record Recall(int campaign, int generation) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.RECALL;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(campaign).number(generation);
+        }
+
+        static Recall read(WireReader in) {
+            return new Recall(in.index(), in.index());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** Moves a shard's clocks, and agrees on the settings and zones that they are read by. */
+public sealed interface TimeCommand extends Command {
+    /**
+     * Advances ledger time, unless another step has moved it from {@code fromMillis} first.
+     *
+     * @param afterGap time has passed that no step covers, as in an election
+     */
+    record Step(long fromMillis, long byMillis, boolean afterGap) implements TimeCommand {
+        public static final long LONGEST_MILLIS = 1_000;
+
+        public Step(long fromMillis, long byMillis) {
+            this(fromMillis, byMillis, false);
+        }
+
+        @Override
+        public CommandType type() {
+            return CommandType.STEP;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(fromMillis).number(byMillis);
+            if (out.has(Format.LONG_CLAIMS)) {
+                out.flag(afterGap);
+            }
+        }
+
+        static Step read(WireReader in) {
+            return new Step(in.amount(), in.amount(), in.more() && in.flag());
+        }
+    }
+
+    /**
+     * One replica's wall time, which each logs every second.
+     *
+     * @param members the names of all the shard's replicas, a majority of which must pass a midnight
+     * @param settings those in the replica's fleet file, which apply once a majority has them
+     */
+    record WallTime(
+            String replica,
+            long wallMillis,
+            List<String> members,
+            @Nullable BooksSettings settings) implements TimeCommand {
+        public WallTime(String replica, long wallMillis, List<String> members) {
+            this(replica, wallMillis, members, null);
+        }
+
+        @Override
+        public CommandType type() {
+            return CommandType.WALL_TIME;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(replica).number(wallMillis).list(members, WireWriter::text);
+            out.optional(settings, BooksSettings::write);
+        }
+
+        static WallTime read(WireReader in) {
+            return new WallTime(
+                    in.text(),
+                    in.number(),
+                    in.list(WireReader::text),
+                    in.more() ? in.optional(BooksSettings::read) : null);
+        }
+    }
+
+    /** Sets the settings without a vote. Stored logs have it, from when the leader's file decided. */
+    record Configure(BooksSettings settings) implements TimeCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.CONFIGURE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.record(settings, BooksSettings::write);
+        }
+
+        static Configure read(WireReader in) {
+            return new Configure(in.record(BooksSettings::read));
+        }
+    }
+
+    /** Replaces time zones' rules with newer ones. A day that has begun keeps its end. */
+    record LearnZones(List<Zone> zones) implements TimeCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.LEARN_ZONES;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.records(zones, Zone::write);
+        }
+
+        static LearnZones read(WireReader in) {
+            return new LearnZones(in.records(Zone::read));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.tamberlane.books.state;
+
+import java.util.List;
+import java.util.Objects;
+import org.tamberlane.books.WinSink;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
+
+/** Applies admins' edits and turns of the stop switch. */
+final class EditHandler {
+    private final CampaignTable campaigns;
+    private final Outcomes outcomes;
+    private final Switches switches;
+    private final RecentEdits recentEdits;
+    private final CampaignEdits edits;
+
+    EditHandler(ShardState state) {
+        campaigns = state.campaigns;
+        outcomes = state.outcomes;
+        switches = state.switches;
+        recentEdits = state.recentEdits;
+        edits = new CampaignEdits(state.timeline, campaigns);
+    }
+
+    Result apply(EditCommand command, WinSink winLog) {
+        return switch (command) {
+            case EditCommand.Edit edit ->
+                recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
+            case EditCommand.Switch flip -> switches.turn(flip);
+            case EditCommand.CopyTurns copy -> switches.copy(copy.turns());
+        };
+    }
+
+    /** A raise pays for the wins that are owed before any of it can be granted. */
+    private Result edit(EditCommand.Edit edit, WinSink winLog) {
+        Result result = edits.apply(edit);
+        if (result instanceof Result.Edited(List<WriteOutcome> written)) {
+            for (int i = 0; i < written.size(); i++) {
+                if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
+                    String id = edit.writes().get(i).campaign().id();
+                    outcomes.chargeOwed(Objects.requireNonNull(campaigns.byId().get(id)), winLog);
+                }
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,112 @@
+package org.tamberlane.books.state;
+
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.Format;
+
+/** Applies restores and upgrades. */
+final class EpochHandler {
+    /** After a restore, ids count on from the wall time at rates that no shard reaches. */
+    private static final long LEASE_IDS_PER_SECOND = 64;
+
+    private static final long SEQUENCES_PER_MILLI = 1_000;
+
+    /** Under a clock that is behind, a restore skips at least this many ids, which the lost books may have used. */
+    private static final long LOST_LEASES = 1 << 16;
+
+    /** Half of all lease ids. */
+    private static final long SKIPPABLE_LEASES = 1L << 40;
+
+    private final Timeline timeline;
+    private final CampaignTable campaigns;
+    private final Claimants claimants;
+    private final Leases leases;
+    private final KeptMoney kept;
+    private final Outcomes outcomes;
+    private final Epochs epochs;
+    private final Switches switches;
+    private final TimeHandler time;
+
+    EpochHandler(ShardState state) {
+        timeline = state.timeline;
+        campaigns = state.campaigns;
+        claimants = state.claimants;
+        leases = state.leases;
+        kept = state.kept;
+        outcomes = state.outcomes;
+        epochs = state.epochs;
+        switches = state.switches;
+        time = state.time;
+    }
+
+    Result apply(EpochCommand command) {
+        return switch (command) {
+            case EpochCommand.Restore restore -> restore(restore);
+            case EpochCommand.Upgrade upgrade -> {
+                raiseFormat(upgrade.format());
+                yield Result.DONE;
+            }
+        };
+    }
+
+    /** Moves to a newer format's rules. Every replica does so at the same entry, so state is migrated here. */
+    void raiseFormat(int format) {
+        if (format > timeline.format()) {
+            boolean leavesFirstFormats = timeline.format() < Format.RECORDS && format >= Format.RECORDS;
+            if (timeline.format() < Format.DAYS_SHARE_ONCE && format >= Format.DAYS_SHARE_ONCE) {
+                campaigns.all().forEach(book -> book.sharedDays.releaseLostShares());
+            }
+            if (timeline.format() < Format.KEPT_FOR_CORRECTIONS && format >= Format.KEPT_FOR_CORRECTIONS) {
+                outcomes.recent.moveCorrectableTo(outcomes.correctable, timeline.oldestStampMillis());
+            }
+            if (timeline.format() < Format.LASTING_WINS && format >= Format.LASTING_WINS) {
+                outcomes.known.begin();
+            }
+            timeline.setFormat(format);
+            campaigns.all().forEach(book -> book.budget.copyToSums());
+            if (leavesFirstFormats) {
+                campaigns.migrateHistory();
+                campaigns.startSharingDays();
+            }
+        }
+    }
+
+    private Result restore(EpochCommand.Restore restore) {
+        long backupMillis = timeline.wallMillis();
+        long restoreMillis = Math.max(restore.wallMillis(), backupMillis);
+        long leaseFloor = restoreMillis * LEASE_IDS_PER_SECOND / 1000;
+        int known = campaigns.all().size();
+        int epoch;
+        if (timeline.format() >= Format.RECORDS) {
+            long foreignFrom = Math.max(leases.nextId(), backupMillis * LEASE_IDS_PER_SECOND / 1000);
+            boolean clockIsBehind = leaseFloor <= foreignFrom;
+            long firstLease =
+                    leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
+            epoch = epochs.add(
+                    new Epochs.Restore(firstLease, known, restore.wallMillis(), restore.winLogEnd(), foreignFrom));
+        } else {
+            long firstLease = leases.expireAll(leaseFloor);
+            epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease));
+        }
+        campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
+        switches.stopEverything();
+        if (timeline.format() >= Format.RESTORE_WAITS) {
+            timeline.restoreWait.begin(
+                    campaigns.all(), leases.nextId(), restore.nonce() != EpochCommand.Restore.NO_NONCE);
+            leases.releaseAll();
+            claimants.silent.clear();
+            kept.releaseAll();
+        } else {
+            time.advance(restoreMillis - backupMillis);
+        }
+        return new Result.Restored(epoch, backupMillis, restoreMillis);
+    }
+
+    /** Only chance can part two such restores. Each takes a small share of the ids that are left, so they never run out. */
+    private static long leasesToSkip(EpochCommand.Restore restore, long fromLease) {
+        return restore.nonce() == EpochCommand.Restore.NO_NONCE
+                ? LOST_LEASES * (1 + restore.wallMillis() % 1_000)
+                : LOST_LEASES + restore.nonce() % Math.max(LOST_LEASES, (SKIPPABLE_LEASES - fromLease) / 256);
+    }
+}

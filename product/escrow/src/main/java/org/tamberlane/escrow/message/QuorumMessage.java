@@ -1,0 +1,218 @@
+package org.tamberlane.escrow.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** What gives permits and carries edits with no leader in reach. */
+public sealed interface QuorumMessage extends Message {
+    /**
+     * Broker to every replica, repeated: asks whether its bidders may go on.
+     *
+     * @param takesStops the broker obeys {@link PermitVote#stops}. An older one gets a shorter permit in their place
+     */
+    record PermitQuery(int shard, long id, FeedPosition applied, boolean takesStops) implements QuorumMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.PERMIT_QUERY;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            out.number(id).record(applied, FeedPosition::write).flag(takesStops);
+        }
+
+        static PermitQuery read(WireReader in, int shard) {
+            return new PermitQuery(shard, in.number(), in.record(FeedPosition::read), in.more() && in.flag());
+        }
+    }
+
+    /**
+     * A replica's answer.
+     *
+     * @param permitNanos how long they may bid, counted from when the query was sent
+     * @param coveredNanos for how far back the replica knows every hold; the broker must have older edits from the log
+     * @param held the campaigns that they must not bid for
+     * @param memberLists the shard's members: one list, or more just after a change
+     * @param heldFrom nor for any campaign of this number or higher; {@link Hold#EVERY_CAMPAIGN} holds none
+     * @param route what becomes of messages for the leader of {@code term} that are sent to this replica
+     * @param stops the regions and exchanges that they must not bid for
+     */
+    record PermitVote(
+            int shard,
+            long query,
+            long permitNanos,
+            long coveredNanos,
+            List<Integer> held,
+            List<List<String>> memberLists,
+            long term,
+            Route route,
+            int heldFrom,
+            Stops stops)
+            implements QuorumMessage {
+        private static final Route[] ROUTES = Route.values();
+
+        /** The order is part of the format. */
+        public enum Route {
+            NONE,
+            FORWARDS,
+            LEADS
+        }
+
+        @Override
+        public MessageType type() {
+            return MessageType.PERMIT_VOTE;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            out.number(query).number(permitNanos).number(coveredNanos);
+            writeMemberLists(out.list(held, (item, campaign) -> item.number(campaign)), memberLists);
+            out.number(term).choice(route).number(heldFrom).record(stops, Stops::write);
+        }
+
+        static PermitVote read(WireReader in, int shard) {
+            return new PermitVote(
+                    shard,
+                    in.number(),
+                    in.amount(),
+                    in.number(),
+                    in.list(WireReader::index),
+                    readMemberLists(in),
+                    in.amount(),
+                    in.choice(ROUTES),
+                    in.index(),
+                    in.more() ? in.record(Stops::read) : Stops.NONE);
+        }
+    }
+
+    /**
+     * From the replica that took an edit to every other, repeated: no permit may outlast the edit by more than its length.
+     *
+     * @param sentNanos the sender's clock, which the answer repeats
+     * @param urgent bidding for the campaign is to stop at once
+     * @param settledAt how far a broker must have come to have the edit; null until that is committed
+     * @param andNewer it holds every campaign of a higher number too
+     * @param only the regions and exchanges that it is about. An older replica takes it to be about all
+     */
+    record Hold(
+            int shard,
+            long id,
+            long sentNanos,
+            int campaign,
+            boolean urgent,
+            @Nullable FeedPosition settledAt,
+            boolean andNewer,
+            Stops only)
+            implements QuorumMessage {
+        /** For a bulk edit or the stop switch. */
+        public static final int EVERY_CAMPAIGN = Integer.MAX_VALUE;
+
+        /** For a hold that only shows that a majority is in reach. */
+        public static final int NO_CAMPAIGN = EVERY_CAMPAIGN - 1;
+
+        @Override
+        public MessageType type() {
+            return MessageType.HOLD;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            out.number(id).number(sentNanos).number(campaign).flag(urgent);
+            out.optional(settledAt, FeedPosition::write).flag(andNewer).record(only, Stops::write);
+        }
+
+        static Hold read(WireReader in, int shard) {
+            return new Hold(
+                    shard,
+                    in.number(),
+                    in.number(),
+                    in.index(),
+                    in.flag(),
+                    in.optional(FeedPosition::read),
+                    in.flag(),
+                    in.more() ? in.record(Stops::read) : Stops.EVERYTHING);
+        }
+    }
+
+    /**
+     * The answer to a hold.
+     *
+     * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the hold.
+     * @param gated the replica takes no entries yet, so it can't help to commit the edit
+     */
+    record HoldNoted(
+            int shard,
+            long id,
+            long sentNanos,
+            boolean settled,
+            List<List<String>> memberLists,
+            long sinceNanos,
+            boolean gated)
+            implements QuorumMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.HOLD_NOTED;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            writeMemberLists(out.number(id).number(sentNanos).flag(settled), memberLists);
+            out.number(sinceNanos).flag(gated);
+        }
+
+        static HoldNoted read(WireReader in, int shard) {
+            return new HoldNoted(
+                    shard,
+                    in.number(),
+                    in.number(),
+                    in.flag(),
+                    readMemberLists(in),
+                    in.number(),
+                    in.more() && in.flag());
+        }
+    }
+
+    /** Follower to leader: a broker's message. */
+    record Forward(int shard, String broker, Message message) implements QuorumMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.FORWARD;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            Wire.write(out.text(broker), message);
+        }
+
+        static Forward read(WireReader in, int shard) {
+            return new Forward(shard, in.text(), Wire.readPassedOn(in));
+        }
+    }
+
+    /** Leader to follower: the answer to pass back. */
+    record Return(int shard, String broker, Message message) implements QuorumMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.RETURN;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            Wire.write(out.text(broker), message);
+        }
+
+        static Return read(WireReader in, int shard) {
+            return new Return(shard, in.text(), Wire.readPassedOn(in));
+        }
+    }
+
+    private static void writeMemberLists(WireWriter out, List<List<String>> lists) {
+        out.list(lists, (item, members) -> item.list(members, WireWriter::text));
+    }
+
+    private static List<List<String>> readMemberLists(WireReader in) {
+        return in.list(item -> item.list(WireReader::text));
+    }
+}
