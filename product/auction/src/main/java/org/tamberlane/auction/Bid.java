@@ -23,6 +23,9 @@ import org.tamberlane.auction.rules.Opportunity;
 public final class Bid {
     private static final long IMPRESSIONS_PER_PRICE = 1000;
 
+    /** A first price that is so many times below the bid, and under the floor, is one impression's price and not a CPM. */
+    private static final long DEEPEST_DISCOUNT = 500;
+
     /** Costs stop here, so that sums of a few cannot overflow. */
     public static final BigDecimal BEYOND_ANY_BUDGET = BigDecimal.valueOf(Long.MAX_VALUE / 4);
 
@@ -112,13 +115,15 @@ public final class Bid {
         return multiplierMillionths;
     }
 
-    /** The least price that a notice can rightly state. Only a second-price auction with no floor can clear at zero. */
+    /**
+     * The least price that a notice can rightly state. Sellers discount prices and clear under soft floors, so any above zero can
+     * be right. Only a second-price auction with no floor can clear at zero.
+     */
     public long leastCpmNanoUsd() {
-        Deal deal = deal();
-        return switch (deal == null || deal.auctionType == 0 ? request.auctionType : deal.auctionType) {
-            case Deal.FIRST_PRICE -> Math.max(1, fit.floorCpmNanoUsd);
-            case Deal.FIXED_PRICE -> 1; // The seller may discount an agreed price.
-            default -> fit.floorCpmNanoUsd > 0 ? 1 : 0; // Sellers may clear under a soft floor.
+        return switch (request.auctionType(deal())) {
+            case Deal.FIRST_PRICE -> Math.max(1, Math.min(fit.floorCpmNanoUsd, fit.cpmNanoUsd / DEEPEST_DISCOUNT));
+            case Deal.FIXED_PRICE -> 1;
+            default -> fit.floorCpmNanoUsd > 0 ? 1 : 0;
         };
     }
 

@@ -82,13 +82,14 @@ class BillingTermsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            'bidfloor':1                                                   | 'at':1   | 1000000000
+            'bidfloor':1                                                   | 'at':1   | 5000000
+            'bidfloor':0.001                                               | 'at':1   | 1000000
             'bidfloor':0                                                   | 'at':1   | 1
             'bidfloor':1                                                   | 'at':2   | 1
             'bidfloor':0                                                   | 'at':2   | 0
             'bidfloor':1                                                   | 'test':0 | 1
-            'bidfloor':1,'pmp':{'deals':[{'id':'d','bidfloor':2}]}         | 'at':1   | 2000000000
-            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':1}]}               | 'at':2   | 1000000000
+            'bidfloor':1,'pmp':{'deals':[{'id':'d','bidfloor':2}]}         | 'at':1   | 6000000
+            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':1}]}               | 'at':2   | 6000000
             'bidfloor':1,'pmp':{'deals':[{'id':'d','at':2}]}               | 'at':1   | 1
             'bidfloor':1,'pmp':{'deals':[{'id':'d','at':3,'bidfloor':2}]}  | 'at':2   | 1
             """)
@@ -96,5 +97,33 @@ class BillingTermsTest {
         market.add("deal", "3", "'targeting':{'deals':['d']}", BANNER)
                 .answer(BANNER_IMP + "," + impFields, requestFields);
         assertThat(market.leastCpmNanoUsd).isEqualTo(leastCpmNanoUsd);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 3, 1.5", "0, 3, 1.5", "3, 1, 1.5", "1, 3, 3", "'', 2, 3"})
+    void aDealWithNoAuctionTypeHasTheRequests(String ofDeal, int ofRequest, double price) {
+        market.add("deal", "3", "'targeting':{'deals':['d']}", BANNER)
+                .answer(
+                        BANNER_IMP + ",'pmp':{'deals':[{'id':'d','bidfloor':1.5,'at':'" + ofDeal + "'}]}",
+                        "'at':" + ofRequest);
+        assertThat(market.firstBid().get("price").asDouble()).isEqualTo(price);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "[CACHEBUSTING], ;",
+        "123, ;",
+        "/a.gif, ;",
+        "%%CACHEBUSTER%%, ;",
+        "e5, ;",
+        "?cb=1, ''",
+        "&cb=1, ''",
+        "]]>, ''"
+    })
+    void noTextRunsIntoTheBillingUrlsLastNumber(String after, String between) {
+        Market own = Market.withCreative(BANNER.replace("<img src=x>", "${TAMBERLANE_BILLING_URL}" + after));
+        own.answer(BANNER_IMP, "");
+        assertThat(own.firstBid().get("adm").asText())
+                .isEqualTo(own.firstBid().get("burl").asText() + between + after);
     }
 }

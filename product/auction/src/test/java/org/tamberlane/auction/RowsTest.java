@@ -54,7 +54,7 @@ class RowsTest {
                 markup.insert(
                         at, random.nextBoolean() ? letters(random, random.nextInt(9)) : markup.substring(at / 2, at));
                 markups.add(new StringBuilder(markup)
-                        .insert(random.nextInt(markup.length()), Creative.BILLING_MACRO)
+                        .insert(random.nextInt(markup.length()), Creative.BILLING_MACRO + "&")
                         .toString());
                 creatives.add("'type':'banner','sizes':['%dx1'],'markup':'%s'},{'id':'%d','domain':'a.example',"
                         .formatted(size, markups.getLast(), size));

@@ -19,4 +19,9 @@ public record Outcome(
     public long clearingNanoUsd(long bidNanoUsd) {
         return bidNanoUsd * clearingPermille / 1000;
     }
+
+    Outcome clearingAtLeast(long floorNanoUsd, long bidNanoUsd) {
+        int permille = Math.clamp(Math.ceilDiv(1000 * floorNanoUsd, bidNanoUsd), clearingPermille, 1000);
+        return new Outcome(won, permille, noticeDelayMillis, repeatDelayMillis, toOtherRegion, retried);
+    }
 }

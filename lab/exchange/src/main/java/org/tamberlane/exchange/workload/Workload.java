@@ -22,9 +22,12 @@ public record Workload(WorkloadSpec spec) {
     }
 
     public Outcome outcome(Request request, int impIndex, long bidNanoUsd) {
-        return spec.field() == null
+        Outcome outcome = spec.field() == null
                 ? Traffic.outcome(spec, request.stream(), request.number(), impIndex)
                 : FieldTraffic.outcome(spec, request, impIndex, bidNanoUsd);
+        return spec.withoutDiscounts()
+                ? outcome.clearingAtLeast(request.imps().get(impIndex).floorNanoUsd(), bidNanoUsd)
+                : outcome;
     }
 
     /** From an answer at this wall time to its first notice. A win that goes in a batch waits for the next one. */

@@ -22,6 +22,7 @@ import org.tamberlane.exchange.Json;
  * @param otherRegionShare of wins, whose notice goes to another region
  * @param neverRetriedShare of wins, whose notice is not sent again after a failure
  * @param overdueShare of wins, whose notice waits {@code overdueSeconds}: set that beyond the win window
+ * @param withoutDiscounts raises any clearing price to its floor, for bidders of 0.2.0-beta.2, which charge the bid for a lower one
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -37,6 +38,7 @@ public record WorkloadSpec(
         double neverRetriedShare,
         double overdueShare,
         int overdueSeconds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutDiscounts,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -58,7 +60,7 @@ public record WorkloadSpec(
 
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
-        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, null);
+        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param macro the text that the exchange replaces in a notice URL
  * @param cipher the keys of an exchange that encrypts prices as Google does, or null for plain numbers
+ * @param verificationMacro the text that the exchange replaces to tell its scanner's call from a real one, or null
  */
 public record PriceFormat(
-        String macro, PriceUnit unit, @Nullable PriceCipher cipher) {
+        String macro,
+        PriceUnit unit,
+        @Nullable PriceCipher cipher,
+        @Nullable String verificationMacro) {
     /** No real price reaches $1 M per thousand, and refusing more keeps sums of prices far from overflow. */
     public static final long MAX_CPM_NANO_USD = 1_000_000_000_000_000L;
 
@@ -28,6 +32,9 @@ public record PriceFormat(
     private static final Pattern MACRO = Pattern.compile("[!-~&&[^\"\\\\&<>#]]{1,64}");
     private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9.]+)(?:[eE]([+-]?0*[0-9]{1,3}))?");
 
+    /** Anything else is a real call, since taking one for a scan would lose a win. */
+    private static final Pattern SCAN = Pattern.compile("(?i)-?1|true|yes|audit");
+
     public static final PriceFormat STANDARD = new PriceFormat("${AUCTION_PRICE}", PriceUnit.CPM, null);
 
     public PriceFormat {
@@ -35,6 +42,20 @@ public record PriceFormat(
             throw new IllegalArgumentException(
                     "a price macro is 1 to 64 printable ASCII characters, without spaces or any of \" \\ & < > #");
         }
+        if (verificationMacro != null && !MACRO.matcher(verificationMacro).matches()) {
+            throw new IllegalArgumentException("a verification macro takes the same characters as a price macro");
+        }
+    }
+
+    public PriceFormat(String macro, PriceUnit unit, @Nullable PriceCipher cipher) {
+        this(macro, unit, cipher, null);
+    }
+
+    /** Whether the text in the verification macro's place says that a scanner made the call. */
+    public boolean marksScan(byte[] url, int from, int to) {
+        return verificationMacro != null
+                && from < to
+                && SCAN.matcher(MacroText.decode(url, from, to)).matches();
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.request;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.json.MalformedRequest;
@@ -85,6 +86,11 @@ public final class BidRequest {
     /** The deals and auction type that apply to the imp. */
     public Marketplace marketplace(Imp imp) {
         return imp.marketplace.stated ? imp.marketplace : sharedMarketplace;
+    }
+
+    /** A deal's {@code at} overrides the request's. The deal is null in the open auction. */
+    public int auctionType(@Nullable Deal deal) {
+        return deal == null || deal.auctionType == 0 ? auctionType : deal.auctionType;
     }
 
     /** How many impressions one showing of a creative is billed as: the most that is stated. Banners last 0 seconds. */

@@ -12,6 +12,9 @@ final class Template {
     private static final String MACRO = Creative.BILLING_MACRO;
     private static final long GAP = -1;
 
+    /** These end the billing URL or start another term of it. Any other text would run into its last number, so a semicolon goes between. */
+    private static final String AFTER_URL = "\"'`<]) \t\r\n\\&;?#";
+
     private final JsonOutput text = new JsonOutput();
     private final JsonOutput escapedOnce = new JsonOutput();
     private final Clauses out;
@@ -65,6 +68,9 @@ final class Template {
             endText();
             out.add(GAP);
             from = macro + MACRO.length();
+            if (from < markup.length() && AFTER_URL.indexOf(markup.charAt(from)) < 0) {
+                text.raw(';');
+            }
         }
         escaped(markup.substring(from), escapedTwice);
     }

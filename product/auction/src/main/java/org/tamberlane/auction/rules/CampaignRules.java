@@ -134,7 +134,7 @@ public final class CampaignRules {
         if (!meets(floor, fit)) {
             return false;
         }
-        if (deal.auctionType == Deal.FIXED_PRICE) {
+        if (opportunity.request.auctionType(deal) == Deal.FIXED_PRICE) {
             // A bid of nothing would reserve nothing, and no budget would limit it.
             if (floor == 0) {
                 return false;

@@ -59,8 +59,8 @@ final class Reservations implements Buyer {
         @Override
         public void writeWinUrl(Bid bid, JsonOutput out) {
             describe(bid, this);
-            String macro = Objects.requireNonNull(exchange).auction().price().macro();
-            Objects.requireNonNull(urls).writeWin(token, macro, out);
+            Objects.requireNonNull(urls)
+                    .writeWin(token, Objects.requireNonNull(exchange).auction().price(), out);
         }
 
         @Override

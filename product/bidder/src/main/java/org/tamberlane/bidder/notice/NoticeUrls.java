@@ -26,14 +26,12 @@ import org.tamberlane.escrow.wire.TextRange;
 
 /**
  * Writes and reads notice URLs, for one thread: {@code /win/TOKEN?price=MACRO} and {@code /loss/TOKEN?reason=MACRO}.
- * A win of more or less than one impression adds {@code ;qty=MACRO}. They have no ampersand, so they stand unescaped in XML.
+ * A win of more or less than one impression adds {@code ;qty=MACRO}, and one at an exchange that marks its scanner's calls
+ * {@code ;scan=MACRO}. They have no ampersand, so they stand unescaped in XML.
  */
 public final class NoticeUrls {
     public static final String WIN = "win";
     public static final String LOSS = "loss";
-
-    /** What may stand before a multiplier, in any case, as some exchanges escape it. */
-    private static final String[] BEFORE_MULTIPLIER = {";qty=", ";qty%3d", "%3bqty=", "%3bqty%3d"};
 
     private static final byte[] PRICE = "?price=".getBytes(ISO_8859_1);
     private static final byte[] REASON = ("?reason=" + LossReason.MACRO).getBytes(ISO_8859_1);
@@ -51,10 +49,13 @@ public final class NoticeUrls {
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
 
-    public void writeWin(Token token, String priceMacro, JsonOutput out) {
-        out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(priceMacro);
+    public void writeWin(Token token, PriceFormat price, JsonOutput out) {
+        out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(price.macro());
         if (token.quantityMillionths != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
+        }
+        if (price.verificationMacro() != null) {
+            out.raw(";scan=").raw(price.verificationMacro());
         }
     }
 
@@ -89,7 +90,7 @@ public final class NoticeUrls {
             notice.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.timeMillis, wallMillis);
             return null;
         }
-        return readWin(token, target.bytes(), from, to, wallMillis);
+        return readWin(token, target, from, to, wallMillis);
     }
 
     public NoticeFields notice() {
@@ -110,20 +111,21 @@ public final class NoticeUrls {
         into.set(text.bytes, text.from, text.from + text.length);
     }
 
-    private @Nullable NoticeOutcome readWin(Token token, byte[] terms, int from, int to, long wallMillis) {
-        int priceTo = from;
-        while (priceTo < to && afterMark(terms, priceTo, to) == priceTo) {
-            priceTo++;
-        }
-        long stated = NoticeMultiplier.millionths(terms, afterMark(terms, priceTo, to), to);
+    private @Nullable NoticeOutcome readWin(Token token, Target target, int priceFrom, int priceTo, long wallMillis) {
+        byte[] terms = target.bytes();
+        int quantityFrom = target.valueFrom("qty");
+        long stated = NoticeMultiplier.millionths(terms, quantityFrom, target.valueTo(quantityFrom));
         long millionths = stated > 0 ? stated : token.quantityMillionths;
         // An exchange that has left the fleet file takes its price unit with it.
         Exchange exchange = settings.exchangesByName().get(notice.exchange());
-        long cpmNanoUsd = exchange == null
-                ? PriceFormat.UNREADABLE
-                : exchange.auction().price().read(terms, from, priceTo);
-        if (cpmNanoUsd == PriceFormat.AUDIT) {
-            return NoticeOutcome.NOT_BILLABLE;
+        long cpmNanoUsd = PriceFormat.UNREADABLE;
+        if (exchange != null) {
+            PriceFormat price = exchange.auction().price();
+            int scanFrom = target.valueFrom("scan");
+            cpmNanoUsd = price.read(terms, priceFrom, priceTo);
+            if (cpmNanoUsd == PriceFormat.AUDIT || price.marksScan(terms, scanFrom, target.valueTo(scanFrom))) {
+                return NoticeOutcome.NOT_BILLABLE;
+            }
         }
         if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
             notice.setOutcome(
@@ -135,24 +137,6 @@ public final class NoticeUrls {
             notice.setOutcome(kind, costNanoUsd(cpmNanoUsd, millionths), token.timeMillis, wallMillis);
         }
         return null;
-    }
-
-    /** Where the multiplier starts, if what stands before one is at this place, and otherwise that place. */
-    private static int afterMark(byte[] terms, int at, int to) {
-        if (at < to && (terms[at] == ';' || terms[at] == '%')) {
-            for (String mark : BEFORE_MULTIPLIER) {
-                int same = 0;
-                while (same < mark.length()
-                        && at + same < to
-                        && Character.toLowerCase((char) terms[at + same]) == mark.charAt(same)) {
-                    same++;
-                }
-                if (same == mark.length()) {
-                    return at + same;
-                }
-            }
-        }
-        return at;
     }
 
     /** What the impressions won cost at the price bid. */

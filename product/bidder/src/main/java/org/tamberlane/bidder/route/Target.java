@@ -2,14 +2,21 @@ package org.tamberlane.bidder.route;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's path and query, read where they lie as {@code …/KIND/NAME?QUERY}. What precedes the kind is ignored, so that
- * a {@code notice_url} may have a path of its own. Nothing is decoded: exchanges fill in macros without regard for syntax.
+ * A request's path and query, read as {@code …/KIND/NAME?QUERY}. What precedes the kind is ignored, so that a {@code
+ * notice_url} may have a path of its own. Exchanges, players and proxies rewrite notice URLs, so percent escapes are undone
+ * before it is split, and empty segments and a segment's parameters are passed over. Reused by one thread.
  */
 public final class Target {
     private static final String[] KINDS = {"bid", "win", "loss"};
+
+    private byte[] sent = {};
+    private int sentFrom;
+    private int sentTo;
+    private byte[] unescaped = {};
 
     private byte[] bytes = {};
     private String kind = "";
@@ -24,24 +31,18 @@ public final class Target {
 
     /** Becomes a view of these bytes. */
     public Target read(byte[] text, int from, int to) {
-        bytes = text;
-        this.to = to;
-        int kindSlash = -1;
-        int nameSlash = -1;
-        int end = from;
-        for (; end < to && text[end] != '?'; end++) {
-            if (text[end] == '/') {
-                kindSlash = nameSlash;
-                nameSlash = end;
-            }
+        sent = text;
+        sentFrom = from;
+        sentTo = to;
+        int percent = from;
+        while (percent < to && text[percent] != '%') {
+            percent++;
         }
-        nameFrom = Math.max(from, nameSlash + 1);
-        nameTo = end;
-        kind = "";
-        for (String known : KINDS) {
-            if (kindSlash >= 0 && has(kindSlash + 1, known, '/')) {
-                kind = known;
-            }
+        if (percent == to) {
+            split(text, from, to);
+        } else {
+            int length = unescape(text, from, to);
+            split(unescaped, 0, length);
         }
         return this;
     }
@@ -68,41 +69,97 @@ public final class Target {
         return new String(bytes, nameFrom, nameTo - nameFrom, ISO_8859_1);
     }
 
-    /** Where the first value of a query parameter starts. If there is none, its value is empty. */
+    /** Where the first value of one of a notice's terms starts. If there is none, its value is empty. */
     public int valueFrom(String key) {
-        int at = find(key);
-        return at < 0 ? to : at;
+        for (int start = nameTo + 1; start < to; start = valueTo(start) + 1) {
+            if (has(start, key) && start + key.length() < to && bytes[start + key.length()] == '=') {
+                return start + key.length() + 1;
+            }
+        }
+        return to;
     }
 
+    /** A term ends at any sign with which another can be appended to a URL. */
     public int valueTo(int valueFrom) {
         int end = valueFrom;
-        while (end < to && bytes[end] != '&') {
+        while (end < to && !isSeparator(bytes[end])) {
             end++;
         }
         return end;
     }
 
-    /** The first value of a query parameter. */
+    /** The first value of a query parameter, exactly as it was sent. */
     public @Nullable String parameter(String key) {
-        int at = find(key);
-        return at < 0 ? null : new String(bytes, at, valueTo(at) - at, ISO_8859_1);
-    }
-
-    private int find(String key) {
-        for (int start = nameTo + 1; start < to; start = valueTo(start) + 1) {
-            if (has(start, key, '=')) {
-                return start + key.length() + 1;
+        String target = new String(sent, sentFrom, sentTo - sentFrom, ISO_8859_1);
+        for (String pair : target.substring(target.indexOf('?') + 1).split("&")) {
+            if (pair.startsWith(key + "=")) {
+                return pair.substring(key.length() + 1);
             }
         }
-        return -1;
+        return null;
     }
 
-    private boolean has(int at, String text, char next) {
-        if (at + text.length() >= to || bytes[at + text.length()] != next) {
+    /** A percent sign without two digits stays, as in an unexpanded {@code %%WINNING_PRICE%%}. Returns the length. */
+    private int unescape(byte[] text, int from, int to) {
+        if (unescaped.length < to - from) {
+            unescaped = new byte[2 * (to - from)];
+        }
+        int length = 0;
+        for (int at = from; at < to; at++) {
+            if (text[at] == '%'
+                    && at + 2 < to
+                    && HexFormat.isHexDigit(text[at + 1])
+                    && HexFormat.isHexDigit(text[at + 2])) {
+                unescaped[length++] =
+                        (byte) (HexFormat.fromHexDigit(text[at + 1]) << 4 | HexFormat.fromHexDigit(text[at + 2]));
+                at += 2;
+            } else {
+                unescaped[length++] = text[at];
+            }
+        }
+        return length;
+    }
+
+    private void split(byte[] text, int from, int to) {
+        bytes = text;
+        this.to = to;
+        int kindFrom = from;
+        int kindTo = from;
+        nameFrom = from;
+        nameTo = from;
+        for (int at = from; at < to && text[at] != '?' && text[at] != '#'; at++) {
+            if (text[at] == '/') {
+                int start = at + 1;
+                while (at + 1 < to && text[at + 1] != '/' && !isSeparator(text[at + 1])) {
+                    at++;
+                }
+                if (at > start || (at == start && text[at] != '.')) {
+                    kindFrom = nameFrom;
+                    kindTo = nameTo;
+                    nameFrom = start;
+                    nameTo = at + 1;
+                }
+            }
+        }
+        kind = "";
+        for (String known : KINDS) {
+            if (kindTo - kindFrom == known.length() && has(kindFrom, known)) {
+                kind = known;
+            }
+        }
+    }
+
+    private static boolean isSeparator(byte character) {
+        return character == '&' || character == ';' || character == '?' || character == '#';
+    }
+
+    /** In either letter case. */
+    private boolean has(int at, String lowerCase) {
+        if (at + lowerCase.length() > to) {
             return false;
         }
-        for (int i = 0; i < text.length(); i++) {
-            if (bytes[at + i] != text.charAt(i)) {
+        for (int i = 0; i < lowerCase.length(); i++) {
+            if ((bytes[at + i] | 0x20) != lowerCase.charAt(i)) {
                 return false;
             }
         }

@@ -58,7 +58,8 @@ public final class Exchange {
                     new PriceFormat(
                             config.priceMacro(),
                             PriceUnit.valueOf(config.priceUnit().name()),
-                            cipher),
+                            cipher,
+                            config.verificationMacro()),
                     new PrivacyTerms(tcfVendorId, config.statesGdpr()),
                     new OwnCodes(config.categoryMap()));
             return new Exchange(

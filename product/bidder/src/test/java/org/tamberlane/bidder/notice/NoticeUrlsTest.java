@@ -2,12 +2,14 @@ package org.tamberlane.bidder.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -24,6 +26,14 @@ class NoticeUrlsTest {
         "0, WIN_WITHOUT_MULTIPLIER, 0",
         "9, WIN, 9000000",
         "1.25&added=1, WIN, 1250000",
+        "1.25?cb=123, WIN, 1250000",
+        "1.25;ord=[timestamp], WIN, 1250000",
+        "1.25%3Fcb%3D123, WIN, 1250000",
+        "1.25&amp;price=9, WIN, 1250000",
+        "1.25#top, WIN, 1250000",
+        "1.25;scan=1, WIN, 1250000",
+        "'1,25', UNPRICED_WIN, 2500000",
+        "?cb=123, UNPRICED_WIN, 2500000",
         "'', UNPRICED_WIN, 2500000",
         "${AUCTION_PRICE}, UNPRICED_WIN, 2500000",
         "%24%7BAUCTION_PRICE%7D, UNPRICED_WIN, 2500000",
@@ -49,8 +59,9 @@ class NoticeUrlsTest {
     })
     void aPriceUnderTheLeastIsUnreadable(String price, Notice.Kind kind, long costNanoUsd) {
         var out = new JsonOutput();
-        urls.writeWin(Token.of(bid, 1_000_000_000), price, out);
-        assertThat(read(urls, out.toString())).isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
+        urls.writeWin(Token.of(bid, 1_000_000_000), PriceFormat.STANDARD, out);
+        assertThat(read(urls, out.toString().replace("${AUCTION_PRICE}", price)))
+                .isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
     }
 
     /** The bid is for 40 impressions at a CPM of $0.0625. */
@@ -75,7 +86,57 @@ class NoticeUrlsTest {
         var expected = new Notice(kind, several, costNanoUsd, 0);
         assertThat(read(urls, url)).isEqualTo(expected);
         assertThat(read(urls, url.replace(";qty=", "%3Bqty%3D"))).isEqualTo(expected);
+        assertThat(read(urls, url + "?cb=7")).isEqualTo(expected);
+        assertThat(read(urls, url + ";ord=7")).isEqualTo(expected);
         assertThat(winUrl(bid, price)).doesNotContain("qty=");
+    }
+
+    @Test
+    void anyCharacterOfANoticeMayBeEscaped() {
+        for (String url : List.of(winUrl(bid, "1.25"), lossUrl("102"))) {
+            Object plain = read(urls, url);
+            assertThat(plain).isInstanceOf(Notice.class);
+            for (int at = 0; at < url.length(); at++) {
+                String escaped =
+                        url.substring(0, at) + "%%%02x".formatted((int) url.charAt(at)) + url.substring(at + 1);
+                assertThat(read(urls, escaped)).as(escaped).isEqualTo(plain);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "?, /?",
+        "?, //?",
+        "?, /.?",
+        "?, ;jsessionid=7?",
+        "?, ?cb=7&",
+        "?, &",
+        "/win/, //win//",
+        "/win/, /./win/./"
+    })
+    void aRewrittenPathNamesTheSameWin(String part, String rewritten) {
+        assertThat(read(urls, winUrl(bid, "1.25").replace(part, rewritten)))
+                .isEqualTo(new Notice(Notice.Kind.WIN, bid, 1_250_000, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, true",
+        "-1, true",
+        "TRUE, true",
+        "0, false",
+        "'', false",
+        "false, false",
+        "%%?VERIFICATION:1:0%%, false"
+    })
+    void aScannersCallSettlesNothing(String mark, boolean isScan) {
+        var out = new JsonOutput();
+        urls.writeWin(Token.of(Samples.bid(1, "encrypted", 1_000_000), 0), Samples.ENCRYPTED, out);
+        Object read = read(urls, out.toString().replace("${P}", "").replace("%%?VERIFICATION:1:0%%", mark));
+        assertThat(read)
+                .isInstanceOf(isScan ? NoticeOutcome.class : Notice.class)
+                .isNotEqualTo(NoticeOutcome.NOT_OURS);
     }
 
     @Test
@@ -119,8 +180,8 @@ class NoticeUrlsTest {
 
     private String winUrl(Bid won, String price) {
         var out = new JsonOutput();
-        urls.writeWin(Token.of(won, 0), price, out);
-        return out.toString();
+        urls.writeWin(Token.of(won, 0), PriceFormat.STANDARD, out);
+        return out.toString().replace("${AUCTION_PRICE}", price);
     }
 
     private String lossUrl(String reason) {

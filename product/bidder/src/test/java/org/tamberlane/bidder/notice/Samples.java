@@ -15,12 +15,13 @@ import org.tamberlane.escrow.message.Notice;
 
 final class Samples {
     static final long RESERVED_NANO_USD = 2_500_000;
+    static final PriceFormat ENCRYPTED = new PriceFormat(
+            "${P}", PriceUnit.IMPRESSION_MICROS, new PriceCipher("AAAA", "BBBB"), "%%?VERIFICATION:1:0%%");
     static final Settings SETTINGS = settings(Map.of("1", new byte[] {1}), "1");
 
     private Samples() {}
 
     static Settings settings(Map<String, byte[]> signingSecrets, String signWith) {
-        var encrypted = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, new PriceCipher("AAAA", "BBBB"));
         return new Settings(
                 Map.of(
                         "plain",
@@ -33,7 +34,7 @@ final class Samples {
                                         null,
                                         80,
                                         true,
-                                        encrypted,
+                                        ENCRYPTED,
                                         PrivacyTerms.DEFAULT,
                                         OwnCodes.NONE),
                                 0,

@@ -20,6 +20,8 @@ class SettingsCheckTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             price_macro: "[PRICE]" | is valid
+            verification_macro: "%%?VERIFICATION:1:0%%" | is valid
+            verification_macro: "<SCAN>" | a verification macro
             price_macro: "<PRICE>" | a price macro is
             price_unit: cpm;price_encryption: {encryption_key_file: bad, integrity_key_file: bad} | is not base64
             """)

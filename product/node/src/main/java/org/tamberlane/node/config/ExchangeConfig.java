@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
+ * @param verificationMacro written into notice URLs too, for the exchange to mark its scanner's calls
  * @param categoryMap the public categories that each of its own codes stands for
  */
 public record ExchangeConfig(
@@ -29,6 +30,7 @@ public record ExchangeConfig(
         String priceMacro,
         PriceUnit priceUnit,
         @Nullable PriceEncryption priceEncryption,
+        @Nullable String verificationMacro,
         Map<String, List<String>> categoryMap) {
 
     /** What the number that replaces the price macro means. */

@@ -28,6 +28,7 @@ final class ExchangeReader {
                 "price_macro",
                 "price_unit",
                 "price_encryption",
+                "verification_macro",
                 "category_map");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
@@ -49,12 +50,10 @@ final class ExchangeReader {
                 exchange.get("states_gdpr").or(false, Setting::flag),
                 exchange.get("seat").optional(Setting::text),
                 exchange.get("bid_ext").optional(ExchangeReader::jsonObject),
-                exchange.get("price_macro")
-                        .or(
-                                "${AUCTION_PRICE}",
-                                s -> s.matching("[!-~&&[^\"\\\\&#]]{1,64}", "a macro such as ${AUCTION_PRICE}")),
+                exchange.get("price_macro").or("${AUCTION_PRICE}", s -> macro(s, "${AUCTION_PRICE}")),
                 exchange.get("price_unit").or(PriceUnit.CPM, s -> s.choice(PriceUnit.class)),
                 encryption,
+                exchange.get("verification_macro").optional(s -> macro(s, "%%?VERIFICATION:1:0%%")),
                 exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap));
     }
 
@@ -65,6 +64,10 @@ final class ExchangeReader {
             categories.put(code, mapped.value().isArray() ? mapped.list(Setting::text) : List.of(mapped.text()));
         }
         return categories;
+    }
+
+    private static String macro(Setting setting, String example) {
+        return setting.matching("[!-~&&[^\"\\\\&#]]{1,64}", "a macro such as " + example);
     }
 
     private static String jsonObject(Setting setting) {
