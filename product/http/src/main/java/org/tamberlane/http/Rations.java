@@ -52,7 +52,7 @@ final class Rations {
 
     /** Whether a connection's requests must not be handled now. */
     boolean holdsBack(Connection connection) {
-        return connection.isPatient() && (patientLeft <= 0 || (!room && connection.needsRoom()));
+        return connection.traffic.isPatient() && (patientLeft <= 0 || (!room && connection.needsRoom()));
     }
 
     void setAside(Connection connection) {

@@ -144,7 +144,7 @@ final class Worker {
                 if (sockets.poller.hasEnded(i)) {
                     connection.socket.expectEnd();
                 }
-                if (overdue && !connection.isPatient() && !connection.isSetAside()) {
+                if (overdue && !connection.traffic.isPatient() && !connection.isSetAside()) {
                     rations.setAsideOverdue(connection);
                 } else {
                     receive(connection);
@@ -230,12 +230,12 @@ final class Worker {
                 rations.setAside(connection);
             } else {
                 end = connection.receive(input, start, heldBack);
-                unread |= socket.mayHaveLeftBytes() && !connection.isPatient();
+                unread |= socket.mayHaveLeftBytes() && !connection.traffic.isPatient();
             }
         }
         inputEnds[round.size()] = end;
         // Many notices in one read must count against the ration before the next is read.
-        boolean bulk = end - start > Connection.PROBE_BYTES && !connection.isUrgent();
+        boolean bulk = end - start > Connection.PROBE_BYTES && !connection.traffic.isUrgent();
         if (round.size() == ROUND_SOCKETS || end > 2 * ClientSocket.MOST_RECEIVED_BYTES || bulk) {
             finishRound();
         }
@@ -272,7 +272,7 @@ final class Worker {
             }
         }
         for (int i = 0; i < round.size(); i++) {
-            round.get(i).answerWaiting();
+            round.get(i).answers.answerWaiting();
         }
         settleRound();
     }
@@ -315,10 +315,10 @@ final class Worker {
     /** Frees a quarter of the memory for connections, from the largest holders. Those that have shown a key come last. */
     private void evict() {
         List<Connection> holders = connections();
-        holders.sort(comparing(Connection::isKeyed)
+        holders.sort(comparing((Connection each) -> each.traffic.isKeyed())
                 .thenComparing(comparingInt(Connection::heldBytes).reversed()));
         for (Connection each : holders) {
-            if (each.heldBytes() > 0 && holdsOver(each.isKeyed() ? mostHeldBytes : mostHeldBytes * 3 / 4)) {
+            if (each.heldBytes() > 0 && holdsOver(each.traffic.isKeyed() ? mostHeldBytes : mostHeldBytes * 3 / 4)) {
                 each.evict();
                 each.settle();
             }

@@ -1,0 +1,204 @@
+package org.tamberlane.http;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.http.Places.Place;
+import org.tamberlane.http.RequestHandler.Kind;
+import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.Request;
+import org.tamberlane.http.socket.ClientSocket;
+
+/** Hands one connection's requests to the handler, and sends their answers in the same order, as HTTP/1.1 requires. */
+final class AnswerQueue implements Responder {
+    private static final Logger LOG = LoggerFactory.getLogger(AnswerQueue.class);
+    private static final int MOST_WAITING = 1024;
+
+    /** Where an answer goes. */
+    private enum Route {
+        OUTBOX,
+        /** Behind an earlier answer that is deferred. */
+        QUEUE,
+        /** Nobody will hear it. */
+        NOWHERE
+    }
+
+    private final Connection connection;
+    private final ClientSocket socket;
+
+    private @Nullable Place firstWaiting;
+    private @Nullable Place lastWaiting;
+    private int waiting;
+    private int postponedBytes;
+
+    /** It takes no more answers. Those in it are still sent. */
+    private boolean ended;
+
+    // Of the request being handled.
+    private @Nullable Request request;
+    private long arrivalNanos;
+    private Route route = Route.OUTBOX;
+    private boolean last;
+
+    AnswerQueue(Connection connection, ClientSocket socket) {
+        this.connection = connection;
+        this.socket = socket;
+    }
+
+    /** Makes ready for the next request's answer, and returns whether the client will hear it. */
+    boolean next(boolean isLast) {
+        route = ended || socket.hasOutputEnded() ? Route.NOWHERE : waiting > 0 ? Route.QUEUE : Route.OUTBOX;
+        last = isLast;
+        ended |= isLast;
+        return route != Route.NOWHERE;
+    }
+
+    /** Call {@link #next} first. */
+    Kind handle(Request next, long socketArrivalNanos) {
+        arrivalNanos = earliestOf(socketArrivalNanos, next.receivedMillis());
+        return handle(next);
+    }
+
+    /** A proxy's stamp can only make a request older, so a wrong clock leaves the socket's own date in force. */
+    private static long earliestOf(long socketNanos, long receivedMillis) {
+        if (receivedMillis == Request.NOT_STAMPED) {
+            return socketNanos;
+        }
+        long nowNanos = System.nanoTime();
+        long waitedMillis = Math.clamp(System.currentTimeMillis() - receivedMillis, 0, Integer.MAX_VALUE);
+        return nowNanos - Math.max(nowNanos - socketNanos, TimeUnit.MILLISECONDS.toNanos(waitedMillis));
+    }
+
+    private Kind handle(Request next) {
+        request = next;
+        try {
+            return worker().handler.handle(next, this);
+        } catch (RefusedException e) {
+            send(e.refusal().answer());
+            return Kind.URGENT; // Only their bodies are opened.
+        } catch (RuntimeException e) {
+            LOG.error("Failed to serve a request", e);
+            connection.cut();
+            return Kind.KEYLESS;
+        }
+    }
+
+    /** Answers the requests that no longer wait for an earlier one. */
+    void answerWaiting() {
+        for (Place first; (first = firstWaiting) != null && (first.answer != null || first.postponed != null); ) {
+            firstWaiting = first.next;
+            lastWaiting = firstWaiting == null ? null : lastWaiting;
+            waiting--;
+            route = socket.hasOutputEnded() ? Route.NOWHERE : Route.OUTBOX;
+            last = first.last;
+            if (first.answer != null) {
+                send(first.answer);
+            } else if (first.postponed != null) {
+                postponedBytes -= first.postponed.length();
+                arrivalNanos = first.arrivalNanos;
+                worker().rations.count(handle(first.postponed));
+            }
+            worker().places.release(first);
+        }
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    boolean isEmpty() {
+        return waiting == 0;
+    }
+
+    boolean hasRoom() {
+        return waiting < MOST_WAITING && postponedBytes == 0;
+    }
+
+    int heldBytes() {
+        return postponedBytes;
+    }
+
+    @Override
+    public long arrivalNanos() {
+        return arrivalNanos;
+    }
+
+    @Override
+    public void allow(long nanos) {
+        worker().gathering.allow(nanos);
+    }
+
+    @Override
+    public long backlogNanos(long nowNanos) {
+        // The wait to be accepted is over by now, so shedding would not shorten it.
+        return worker().rations.hasQueue()
+                ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - connection.openedNanos)
+                : 0;
+    }
+
+    @Override
+    public void send(Answer answer) {
+        switch (route) {
+            case OUTBOX -> worker().outbox.add(socket, answer.bytes(last));
+            case QUEUE -> addPlace().answer = answer;
+            case NOWHERE -> {}
+        }
+    }
+
+    @Override
+    public void sendBefore(long deadlineNanos, byte[] json, int length, int tag) {
+        boolean added = false;
+        try {
+            if (route != Route.OUTBOX || request == null) {
+                send(Answer.NO_CONTENT);
+                return;
+            }
+            long deadlineMillis = request.receivedMillis() == Request.NOT_STAMPED
+                    ? Request.NOT_STAMPED
+                    : request.receivedMillis() + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
+            worker().outbox.add(socket, json, length, request.acceptsGzip(), last, deadlineNanos, deadlineMillis, tag);
+            added = true;
+        } finally {
+            if (!added) {
+                worker().handler.settle(tag, false);
+            }
+        }
+    }
+
+    @Override
+    public int defer() {
+        return (route == Route.NOWHERE ? worker().places.take() : addPlace()).ticket;
+    }
+
+    @Override
+    public boolean postponeIfBehind() {
+        if (route == Route.QUEUE && request != null) {
+            Place place = addPlace();
+            place.postponed = request.copy();
+            place.arrivalNanos = arrivalNanos;
+            postponedBytes += request.length();
+            return true;
+        }
+        return false;
+    }
+
+    private Place addPlace() {
+        Place place = worker().places.take();
+        place.owner = connection;
+        place.last = last;
+        if (lastWaiting == null) {
+            firstWaiting = place;
+        } else {
+            lastWaiting.next = place;
+        }
+        lastWaiting = place;
+        waiting++;
+        return place;
+    }
+
+    private Worker worker() {
+        return connection.worker();
+    }
+}
