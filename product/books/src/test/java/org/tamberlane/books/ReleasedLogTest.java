@@ -23,7 +23,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * horizon. That of 346d2d1 has simulator runs, and random stories of midnights, wrong dates, zone edits across the date
  * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs. That of
  * 8187283 has simulator runs with corrections, write-offs and changes of the win window. That of b6e10370 has those,
- * wins past the horizon and a wrong date. That of b37adb33 has those in format 6, and restores.
+ * wins past the horizon and a wrong date. Those of b37adb33 and 3ed93135 have those in format 6, and restores.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -41,6 +41,7 @@ class ReleasedLogTest {
         logs.addAll(logsOf("8187283"));
         logs.addAll(logsOf("b6e10370"));
         logs.addAll(logsOf("b37adb33"));
+        logs.addAll(logsOf("3ed93135"));
         return logs;
     }
 

@@ -23,8 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370 and b37adb33 stored must open whole. Never
- * make an archive again with a later version.
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33 and 3ed93135 stored must open
+ * whole. Never make an archive again with a later version.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
  * both in their snapshots and in the log after those; a backup; and the API's answers just before the end. The nodes'
@@ -32,7 +32,7 @@ import org.tamberlane.campaign.json.Json;
  * zones, and its replicas' snapshots are hundreds of entries apart. That of 346d2d1 has three days too, with zone edits
  * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
  * That of b6e10370 has a midnight, zeros, wins without a price or a multiplier, corrections and keyed edits.
- * That of b37adb33 has those in format 6, a late win, and a stop and a start.
+ * Those of b37adb33 and 3ed93135 have those in format 6, a late win, and a stop and a start.
  */
 @ParameterizedClass
 @CsvSource({
@@ -41,7 +41,8 @@ import org.tamberlane.campaign.json.Json;
     "346d2d1, &from=2097-12-27&to=2098-01-03",
     "8187283, &from=2097-12-27&to=2098-01-03",
     "b6e10370, &from=2097-12-27&to=2098-01-03",
-    "b37adb33, &from=2097-12-27&to=2098-01-03"
+    "b37adb33, &from=2097-12-27&to=2098-01-03",
+    "3ed93135, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedDataTest {
