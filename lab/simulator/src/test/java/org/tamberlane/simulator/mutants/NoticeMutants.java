@@ -8,6 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules of the notice path: spools, claims, the horizon, corrections and win windows. */
 final class NoticeMutants {
     private static final String OUTCOMES = "books/state/Outcomes";
+    private static final String CORRECTIONS = "books/state/Corrections";
     private static final String PERIODS = "books/state/Periods";
 
     private NoticeMutants() {}
@@ -118,7 +119,7 @@ final class NoticeMutants {
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                                 "a price goes on record after its day is final",
-                                new Edit(OUTCOMES, "after = charges.correctUnpaid(before, notice, book, day);", ""))
+                                new Edit(CORRECTIONS, "after = charges.correctUnpaid(before, notice, book, day);", ""))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                         "a refused win counts against its budgets",
@@ -131,7 +132,10 @@ final class NoticeMutants {
                         new Edit("books/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
                 new Mutant(
                         "a price corrects a win only once",
-                        new Edit(OUTCOMES, "known.replace(notice, WinState.of(after, keeps, state.doubtful()));", "")),
+                        new Edit(
+                                CORRECTIONS,
+                                "known.replace(notice, WinState.of(after, keeps, state.doubtful()));",
+                                "")),
                 new Mutant(
                         "free money pays for a late win",
                         new Edit(

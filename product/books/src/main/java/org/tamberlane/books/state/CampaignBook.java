@@ -238,6 +238,13 @@ public final class CampaignBook extends Page {
         return days.get(epochDay);
     }
 
+    /** Null if the day is final, or was never opened. */
+    @Nullable
+    Day changeableDay(int epochDay) {
+        Day day = days.get(epochDay);
+        return day == null || day.isFinal(timeline.oldestStampMillis()) ? null : day;
+    }
+
     /** One that is known to be among its recent days. */
     Day openDay(int epochDay) {
         return Objects.requireNonNull(days.get(epochDay));

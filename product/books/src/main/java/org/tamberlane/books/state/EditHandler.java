@@ -39,7 +39,8 @@ final class EditHandler {
             for (int i = 0; i < written.size(); i++) {
                 if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
                     String id = edit.writes().get(i).campaign().id();
-                    outcomes.chargeOwed(Objects.requireNonNull(campaigns.byId().get(id)), winLog);
+                    outcomes.corrections.chargeOwed(
+                            Objects.requireNonNull(campaigns.byId().get(id)), winLog);
                 }
             }
         }

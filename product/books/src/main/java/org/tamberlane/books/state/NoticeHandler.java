@@ -48,7 +48,7 @@ final class NoticeHandler {
         settle.findings().forEach(finding -> findings.put(finding.bid(), finding));
 
         List<Receipt> receipts = new ArrayList<>(batch.notices().size());
-        long rowsBefore = outcomes.wins();
+        long rowsBefore = outcomes.totals.rows;
         lookahead.start(batch.notices());
         for (int left = batch.notices().size(); left > 0; left--) {
             NoticeFields notice = lookahead.next();
@@ -61,7 +61,7 @@ final class NoticeHandler {
             }
             receipts.add(outcomes.record(notice, finding, winLog));
         }
-        int repeats = receipts.size() - (int) (outcomes.wins() - rowsBefore);
+        int repeats = receipts.size() - (int) (outcomes.totals.rows - rowsBefore);
         return new Result.Answer(settle.peer(), new Receipts(batch.shard(), batch.batch(), receipts, repeats));
     }
 }

@@ -187,7 +187,7 @@ public final class ShardState {
 
     /** All that has ever been written off, by reason, before any corrections. */
     public Totals writtenOff() {
-        return outcomes.writtenOff();
+        return outcomes.totals.writtenOff;
     }
 
     /** Whether only the win log can tell if this notice is a repeat. */
@@ -236,11 +236,11 @@ public final class ShardState {
 
     /** How many rows the win log has been handed, ever. */
     public long winCount() {
-        return outcomes.wins();
+        return outcomes.totals.rows;
     }
 
     public List<Refusals> refusals() {
-        return outcomes.refusals();
+        return outcomes.refused.all();
     }
 
     private int generationOf(int campaign) {

@@ -1,0 +1,84 @@
+package org.tamberlane.books.state;
+
+import java.util.Objects;
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinSink;
+import org.tamberlane.escrow.message.NoticeFields;
+
+/** Changes a win that is on record, when a further notice says more of it. */
+final class Corrections {
+    private final Timeline timeline;
+    private final KnownWins known;
+    private final BidSet lost;
+    private final Charges charges;
+    private final WinTotals totals;
+
+    Corrections(Timeline timeline, KnownWins known, BidSet lost, Charges charges, WinTotals totals) {
+        this.timeline = timeline;
+        this.known = known;
+        this.lost = lost;
+        this.charges = charges;
+        this.totals = totals;
+    }
+
+    void apply(NoticeFields notice, WinState state, CampaignBook book, WinSink winLog) {
+        RecordedWin before = state.win();
+        if (before == null) {
+            return;
+        }
+        book.beforeChange();
+        Day open = book.changeableDay(before.day());
+        Day day = Objects.requireNonNullElse(open, book.today());
+        boolean unpaid = open == null || before.day() != notice.day() || state.doubtful();
+        RecordedWin after = before;
+        boolean keeps = false;
+        if (unpaid) {
+            after = charges.correctUnpaid(before, notice, book, day);
+        } else if (totals.shows(day, before, notice)) {
+            Charges.Corrected corrected = charges.correct(
+                    before, state.keeps(), known.isCompleteFor(notice), notice, lost.contains(notice), book, day);
+            after = corrected.win();
+            keeps = corrected.keeps();
+        }
+        if (!after.equals(before)) {
+            known.replace(notice, WinState.of(after, keeps, state.doubtful()));
+            totals.logCorrection(notice, before, after, unpaid, book, day, winLog);
+            if (after.isWrittenOffAsLate()) {
+                timeline.restoreWait.noteUnpaid(notice);
+            }
+        }
+    }
+
+    /** Charges those of a campaign's {@link OwedWins} that its budgets now have room for. */
+    void chargeOwed(CampaignBook book, WinSink winLog) {
+        timeline.restoreWait.owed.settle(book.number(), notice -> chargeOwed(notice, book, winLog));
+    }
+
+    /** Returns false if the win must go on waiting. */
+    private boolean chargeOwed(NoticeFields notice, CampaignBook book, WinSink winLog) {
+        Day day = book.changeableDay(notice.day());
+        if (day == null) {
+            return true;
+        }
+        if (book.budget.uncommittedNanoUsd(day) == 0) {
+            return false;
+        }
+        WinState state = known.get(notice);
+        RecordedWin before = state == null || state.doubtful() ? null : state.win();
+        if (before == null
+                || !before.isWrittenOffAsLate()
+                || before.day() != notice.day()
+                || !totals.shows(day, before, notice)) {
+            return true;
+        }
+        if (before.uncoveredNanoUsd() > book.budget.uncommittedNanoUsd(day)) {
+            return false;
+        }
+        book.beforeChange();
+        book.budget.move(day, before.uncoveredNanoUsd(), 0);
+        RecordedWin after = before.chargedInFull();
+        known.replace(notice, WinState.of(after, false, false));
+        totals.logCorrection(notice, before, after, false, book, day, winLog);
+        return true;
+    }
+}

@@ -1,0 +1,56 @@
+package org.tamberlane.books.state;
+
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.WinSink;
+import org.tamberlane.escrow.message.NoticeFields;
+
+/** Puts a win on record at its first notice. */
+final class FirstWins {
+    private final Timeline timeline;
+    private final KnownWins known;
+    private final BidSet lost;
+    private final Charges charges;
+    private final RefusedBills refusedBills;
+    private final WinTotals totals;
+
+    FirstWins(
+            Timeline timeline,
+            KnownWins known,
+            BidSet lost,
+            Charges charges,
+            RefusedBills refusedBills,
+            WinTotals totals) {
+        this.timeline = timeline;
+        this.known = known;
+        this.lost = lost;
+        this.charges = charges;
+        this.refusedBills = refusedBills;
+        this.totals = totals;
+    }
+
+    /**
+     * A final day can't change, so its win is written off today. Nor is one charged that may have been before.
+     *
+     * @param ofBid null if that day is final
+     */
+    void record(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean surelyNew, WinSink winLog) {
+        boolean wasRefused = refusedBills.withdraw(notice, book);
+        Day day = ofBid == null ? book.today() : ofBid;
+        if (surelyNew) {
+            timeline.sources.won(notice.source());
+        }
+        book.beforeChange();
+        RecordedWin win = ofBid != null && surelyNew
+                ? charges.charge(notice, lost.contains(notice), book, day)
+                : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
+        if (notice.stampMillis() < timeline.oldestStampMillis() || wasRefused || win.isCorrectable()) {
+            known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));
+        }
+        if (win.isWrittenOffAsLate()) {
+            timeline.restoreWait.noteUnpaid(notice);
+        }
+        totals.logWin(notice, win, book, day, winLog);
+    }
+}

@@ -1,0 +1,93 @@
+package org.tamberlane.books.state;
+
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinRow;
+import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.WinSink;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
+
+/** Writes each row of the win log, and counts it in its day's figures and the shard's. */
+final class WinTotals {
+    /** In one day's figures. The books don't know which exchanges exist, and a bidder's key could make up any number. */
+    static final int MOST_EXCHANGES = 100;
+
+    /** No exchange can have this name. */
+    private static final String OTHER_EXCHANGES = "(other)";
+
+    /** How many the win log has been handed, ever. */
+    long rows;
+
+    /** By reason, before any corrections. */
+    Totals writtenOff = Totals.NONE;
+
+    private final Timeline timeline;
+
+    WinTotals(Timeline timeline) {
+        this.timeline = timeline;
+    }
+
+    /** A win that is charged in time and in full changes only three numbers. */
+    void logWin(NoticeFields notice, RecordedWin win, CampaignBook book, Day day, WinSink winLog) {
+        String exchange = countedUnder(notice, day);
+        if (win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
+            rows++;
+            day.totals.addPlainWin(exchange, win.chargedNanoUsd());
+        } else {
+            count(exchange, win.totals(), book, day);
+        }
+        winLog.add(book.id, notice, win, timeline.ledgerMillis());
+    }
+
+    /** @param unpaid whether the day's budget does not pay for the win, and so gains nothing if that costs less */
+    void logCorrection(
+            NoticeFields notice,
+            RecordedWin before,
+            RecordedWin after,
+            boolean unpaid,
+            CampaignBook book,
+            Day day,
+            WinSink winLog) {
+        if (after.totals().equals(before.totals())) {
+            return;
+        }
+        Totals change = after.totals().minus(before.totals());
+        Totals more = unpaid ? change.newWriteOffs() : change;
+        String exchange = countedUnder(notice, day);
+        if (!more.equals(change)) {
+            day.credits.add(exchange, more.minus(change));
+        }
+        count(exchange, more, book, day);
+        var asRecorded = new Notice(after.basis(), notice.notice().bid(), after.costNanoUsd(), notice.timeMillis());
+        winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
+    }
+
+    /** A repeat that names another campaign, exchange or amount than the first must not take back what isn't there. */
+    boolean shows(Day day, RecordedWin win, NoticeFields notice) {
+        return day.totals.get(countedUnder(notice, day)).includes(win.totals());
+    }
+
+    /** Counts a row of the win log. */
+    private void count(String exchange, Totals more, CampaignBook book, Day day) {
+        rows++;
+        day.totals.add(exchange, more);
+        if (more.afterLossNanoUsd().signum() != 0 || more.afterWindowNanoUsd().signum() != 0) {
+            day.sumLateWriteOffs();
+            book.budget.copyToSums();
+        }
+        if (more.writtenOffNanoUsd().signum() > 0 && timeline.format() >= Format.RECORDS) {
+            writtenOff = writtenOff.plus(more.newWriteOffs());
+        }
+    }
+
+    private String countedUnder(NoticeFields notice, Day day) {
+        return countedUnder(notice, day.totals.size() < MOST_EXCHANGES || day.totals.has(notice.exchange()));
+    }
+
+    /** The name to count a bid's notice under, given whether its day's figures have room for its exchange. */
+    String countedUnder(NoticeFields notice, boolean fits) {
+        return fits || timeline.format() < Format.BOUNDED_EXCHANGES ? notice.exchange() : OTHER_EXCHANGES;
+    }
+}
