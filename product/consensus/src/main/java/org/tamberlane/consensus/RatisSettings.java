@@ -31,9 +31,10 @@ final class RatisSettings {
             Map.entry("raft.server.log.write.buffer.size", (ReplicatedLog.MAX_ENTRY_BYTES + 8192) + "B"),
             Map.entry("raft.server.log.segment.size.max", "16MB"),
             Map.entry("raft.server.log.segment.cache.num.max", "2"),
-            // A new member is admitted only when it is close behind, and has time to take a snapshot first.
+            // A new member is admitted only when it is close behind. It answers heartbeats even while it takes a
+            // snapshot.
             Map.entry("raft.server.staging.catchup.gap", "200"),
-            Map.entry("raft.server.staging.timeout", "300s"),
+            Map.entry("raft.server.staging.timeout", "15s"),
             // The transport brings its own thread.
             Map.entry("raft.grpc.server.boss-group.size", "0"),
             Map.entry("raft.grpc.server.worker-group.size", "0"),

@@ -117,7 +117,8 @@ public final class Replica<R> implements Closeable {
                     members.size(),
                     machine::isWhole,
                     () -> isCutOffFrom(members),
-                    transport.strain());
+                    transport.strain(),
+                    this::fail);
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings, probersByPeer));
             guards.add(guard);
         }
@@ -193,7 +194,7 @@ public final class Replica<R> implements Closeable {
         watch.interrupt();
         probersByPeer.values().forEach(Prober::close);
         for (ReplicatedLog<R> log : logs) {
-            CacheEviction.stop(log.raftLog());
+            CacheEviction.stop(log.division().getRaftLog());
         }
         server.close();
         transport.close();
@@ -302,9 +303,14 @@ public final class Replica<R> implements Closeable {
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
+                for (ReplicatedLog<R> log : logs) {
+                    log.requireNotReplaced();
+                }
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException("Raft stopped, because of the error logged above"));
+        } catch (IOException e) {
+            fail(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -20,11 +20,12 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
@@ -140,21 +141,27 @@ public final class ReplicatedLog<R> {
             throw new IOException("the leader, %s, was started with the members %s, not %s"
                     .formatted(settings.name(), new TreeSet<>(settings.members().keySet()), new TreeSet<>(names)));
         }
-        // Ratis would wait five minutes for one that is down, and refuse hand-overs and other changes meanwhile.
+        // Ratis refuses hand-overs and other changes while it waits for a new member.
         for (var peer : probersByPeer.entrySet()) {
             if (!members().contains(peer.getKey()) && !peer.getValue().answersWithin(JOINING_TIMEOUT)) {
                 throw new IOException("the leader, %s, can't reach %s. Start that node, and repeat this command"
                         .formatted(settings.name(), peer.getKey()));
             }
         }
-        check(division.getRaftServer()
-                .setConfiguration(new SetConfigurationRequest(
-                        clientId, division.getId(), groupId(), CallId.getAndIncrement(), Replica.peers(settings))));
+        try {
+            check(division.getRaftServer()
+                    .setConfiguration(new SetConfigurationRequest(
+                            clientId, division.getId(), groupId(), CallId.getAndIncrement(), Replica.peers(settings))));
+        } catch (ReconfigurationTimeoutException e) {
+            String joining = String.join(" or ", Sets.difference(names, Set.copyOf(members())));
+            throw new IOException(
+                    joining + " stopped answering while it caught up. Start that node, and repeat this command", e);
+        }
     }
 
     /** Whether this replica has applied a change that gave the one's vote to the other. */
     public boolean hasReplaced(String leaving, String joining) throws IOException {
-        return machine.hasReplaced(leaving, joining);
+        return machine.replacements().has(leaving, joining);
     }
 
     /** Ends the wait for peers on an operator's word that this disk was not rolled back. */
@@ -203,7 +210,7 @@ public final class ReplicatedLog<R> {
 
     /** Whether entries or votes have long waited for the disk in vain. This never waits. */
     public boolean diskHangs() {
-        return guard.diskHangs();
+        return guard.diskHangs() || machine.syncHangs(durableIndex());
     }
 
     public boolean isReplaying() {
@@ -287,6 +294,19 @@ public final class ReplicatedLog<R> {
         return known.names;
     }
 
+    /** A replica that is unlisted may be joining, or catching up. One that has seen its own replacement is neither. */
+    void requireNotReplaced() throws IOException {
+        if (!members().contains(settings.name())
+                && stage() == Gate.Stage.OPEN
+                && machine.replacements().hasLeft(settings.name())) {
+            throw new IOException("This node has been replaced, and is no longer a member");
+        }
+    }
+
+    RaftServer.Division division() {
+        return division;
+    }
+
     boolean isAlive() {
         return division.getInfo().isAlive();
     }
@@ -306,10 +326,6 @@ public final class ReplicatedLog<R> {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    RaftLog raftLog() {
-        return division.getRaftLog();
     }
 
     private RaftGroupId groupId() {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,9 +26,11 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -38,7 +41,9 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.consensus.storage.Replacements;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 
@@ -69,6 +74,11 @@ final class ShardMachine<R> extends BaseStateMachine {
     private volatile @Nullable Thread applying;
     private volatile boolean installing;
     private volatile long restedNanos = System.nanoTime();
+
+    private volatile Sync sync = new Sync(-1, 0);
+    private volatile @Nullable RaftStorageImpl storage;
+
+    private record Sync(long index, long startNanos) {}
 
     /** Hears the state's epoch after each change, before that counts as applied, and may refuse it. */
     interface EpochCheck {
@@ -118,8 +128,14 @@ final class ShardMachine<R> extends BaseStateMachine {
         return applying;
     }
 
-    boolean hasReplaced(String leaving, String joining) throws IOException {
-        return folder.replacements().has(leaving, joining);
+    Replacements replacements() {
+        return folder.replacements();
+    }
+
+    /** Whether a sync of the log, which has come this far, has long been under way. */
+    boolean syncHangs(long flushIndex) {
+        Sync last = sync;
+        return last.index > flushIndex && System.nanoTime() - last.startNanos >= DiskWaits.HANG_NANOS;
     }
 
     boolean isWhole() {
@@ -129,6 +145,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
+        this.storage = (RaftStorageImpl) storage;
         snapshots.init(storage);
         // A killed process leaves writes in the page cache, and Ratis counts all that it finds as synced.
         Durable.syncTree(storage.getStorageDir().getCurrentDir().toPath());
@@ -145,6 +162,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     /** Ratis calls this before each sync of the log. It never syncs the name of a new segment. */
     @Override
     public CompletableFuture<Void> flush(long index) {
+        sync = new Sync(index, System.nanoTime());
         try {
             folder.syncLogNames();
             return CompletableFuture.completedFuture(null);
@@ -220,6 +238,11 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+        // Ratis has just saved the members, and only logs a failure. Once the log is trimmed, they are nowhere else.
+        RaftConfiguration saved = Objects.requireNonNull(storage).readRaftConfiguration();
+        if (saved == null || saved.getLogEntryIndex() < index) {
+            onFailure.accept(new IOException("Can't save Raft's state: the members at entry " + index));
+        }
         try {
             folder.replacements().note(names(members.getOldPeersList()), names(members.getPeersList()));
         } catch (IOException e) {

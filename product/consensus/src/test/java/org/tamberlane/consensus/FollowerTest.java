@@ -17,8 +17,13 @@ import java.util.concurrent.locks.LockSupport;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +64,7 @@ class FollowerTest {
     /** The staged eviction wants the log's lock just as it is told to stop. */
     @Test
     void aStopDoesNotDeadlockWithAnEvictionFromTheCache() throws Exception {
-        var log = (RaftLogBase) cluster.log(SELF).raftLog();
+        var log = (RaftLogBase) cluster.log(SELF).division().getRaftLog();
         var evicting = new CompletableFuture<Void>();
         var gotLock = new CompletableFuture<Boolean>();
         CacheEviction.stop(log);
@@ -116,7 +121,7 @@ class FollowerTest {
     @Test
     void entriesNeedASyncOfTheLogsFolderAndHeartbeatsDoNot() throws Exception {
         assertSucceeds(b.append(1, null, -1, 10));
-        Path log = new ShardFolder(cluster.disk(SELF), 0).snapshots().resolveSibling("current");
+        Path log = logFolder();
         Path aside = Files.move(log, log.resolveSibling("aside"));
         try {
             assertSucceeds(b.append(1, at(1, 0), -1));
@@ -124,6 +129,87 @@ class FollowerTest {
         } finally {
             Files.move(aside, log);
         }
+    }
+
+    @Test
+    void aReplicaThatCannotSaveALeadersTermStopsAndAcknowledgesNothing() throws Exception {
+        Path obstacle = Files.createDirectories(logFolder().resolve("raft-meta.tmp/full"));
+        assertThat(b.append(1, null, -1, 10)).failsWithin(PATIENCE);
+        assertStopped();
+
+        Files.delete(obstacle);
+        Files.delete(obstacle.getParent());
+        assertThat(b.append(1, null, -1, 10)).failsWithin(PATIENCE);
+    }
+
+    @Test
+    void aReplicaThatCannotSaveAVoteStopsAndNeverGivesIt() throws Exception {
+        Files.createDirectories(logFolder().resolve("raft-meta.tmp/full"));
+        for (int asked = 0; asked < 2; asked++) {
+            assertThatThrownBy(() -> b.getsVote(1, at(1, 0))).isInstanceOf(RuntimeException.class);
+            assertStopped();
+        }
+    }
+
+    @Test
+    void aCandidateThatCannotSaveItsOwnVoteStops() throws Exception {
+        assertSucceeds(b.appendMembers(1, null, 1, "b", "c", "d"));
+        Files.createDirectories(logFolder().resolve("raft-meta.tmp/full"));
+        assertSucceeds(b.appendMembers(1, at(1, 0), 1, SELF));
+        assertStopped();
+    }
+
+    @Test
+    void aReplicaThatCannotSaveItsMembersStops() throws Exception {
+        Files.createDirectories(logFolder().resolve("raft-meta.conf.tmp/full"));
+        assertSucceeds(b.appendMembers(1, null, 1, SELF, "b", "c"));
+        var _ = b.append(1, at(1, 0), 0);
+        assertStopped();
+    }
+
+    @Test
+    void aReplicaThatCannotSaveItsFenceStops() throws Exception {
+        Files.createDirectory(logFolder().resolveSibling("fence-7"));
+        // A probe is a pre-vote for an impossible term, and its last entry's term is the fence.
+        assertThatThrownBy(() -> b.getsPreVote(-1, at(7, 0))).isInstanceOf(RuntimeException.class);
+        assertStopped();
+    }
+
+    /** As a candidate does whose election a vote for another overtakes. */
+    @Test
+    void aLateSaveUndoesNeitherATermNorAVote() throws Exception {
+        assertThat(b.getsVote(5, at(1, 0))).isTrue();
+        RaftLog log = cluster.log(SELF).division().getRaftLog();
+        log.persistMetadata(RaftStorageMetadata.valueOf(5, null));
+        log.persistMetadata(RaftStorageMetadata.valueOf(4, RaftPeerId.valueOf(SELF)));
+
+        stopAlone();
+        startAlone();
+        assertThat(cluster.log(SELF).term()).isEqualTo(5);
+        assertThat(c.getsVote(5, at(1, 0))).isFalse();
+    }
+
+    /** Ratis never ends a hand-over whose call throws at once. */
+    @Test
+    void aHandOverToAPeerThatIsDownIsRefusedWithoutAnException() throws Exception {
+        var request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setReplyId(RaftPeerId.valueOf("b").toByteString()))
+                .build();
+        var calls = cluster.log(SELF).division().getRaftServer().getServerRpc();
+
+        assertThat(calls.startLeaderElection(request).getServerReply().getSuccess())
+                .isFalse();
+    }
+
+    @Test
+    void aReplicaStandsAgainOnceItsLogListsIt() throws Exception {
+        assertSucceeds(b.appendMembers(1, null, 1, "b", "c", "d"));
+        await().atMost(PATIENCE).until(cluster.log(SELF).division().getInfo()::isCandidate);
+        assertSucceeds(b.appendMembers(1, at(1, 0), 1, SELF));
+
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).electedTerm().isPresent());
+        assertThat(cluster.failures).isEmpty();
     }
 
     @Test
@@ -279,6 +365,15 @@ class FollowerTest {
 
         diskWakes.complete(null);
         assertSucceeds(first);
+    }
+
+    private Path logFolder() {
+        return new ShardFolder(cluster.disk(SELF), 0).snapshots().resolveSibling("current");
+    }
+
+    private void assertStopped() {
+        await().atMost(PATIENCE).until(() -> !cluster.failures.isEmpty());
+        assertThat(cluster.failures.getFirst()).hasMessageContaining("Can't save Raft's state");
     }
 
     private void assertWaitsForDisk(CompletableFuture<AppendEntriesReplyProto> reply) throws InterruptedException {

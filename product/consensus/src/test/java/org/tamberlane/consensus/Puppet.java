@@ -126,11 +126,19 @@ final class Puppet implements AutoCloseable {
     }
 
     boolean getsPreVote(long term, TermIndex last) {
+        return gets(true, term, last);
+    }
+
+    boolean getsVote(long term, TermIndex last) {
+        return gets(false, term, last);
+    }
+
+    private boolean gets(boolean preVote, long term, TermIndex last) {
         return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(TestCluster.PATIENCE.toSeconds(), SECONDS)
                 .requestVote(RequestVoteRequestProto.newBuilder()
                         .setServerRequest(envelope)
-                        .setPreVote(true)
+                        .setPreVote(preVote)
                         .setCandidateTerm(term)
                         .setCandidateLastEntry(last.toProto())
                         .build())

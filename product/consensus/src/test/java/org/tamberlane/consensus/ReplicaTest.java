@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.ALL;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.File;
 import java.io.IOException;
@@ -25,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
-import org.awaitility.core.ConditionTimeoutException;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +140,50 @@ class ReplicaTest {
         assertThatThrownBy(() -> change.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
                 .hasMessageContaining("can't reach f");
         handOverTo("b");
+    }
+
+    @Test
+    void aNewMemberThatFallsSilentWhileItCatchesUpIsGivenUpByABusyLeader() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        cluster.addMember("f");
+        cluster.stop("a");
+        cluster.start("a", "f");
+        cluster.log("f").shun(Long.MAX_VALUE, Duration.ofHours(1));
+        handOverTo("a");
+
+        var change = new FutureTask<>(() -> {
+            cluster.log("a").setMembers(cluster.members.keySet());
+            return null;
+        });
+        Thread.startVirtualThread(change);
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(1, 4);
+            return change.isDone();
+        });
+
+        assertThatThrownBy(change::get).hasMessageContaining("f stopped answering");
+        handOverTo("b");
+    }
+
+    @Test
+    void aReplicaThatIsReplacedWhileItRunsStops() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        cluster.members.remove("e");
+        cluster.addMember("f");
+        cluster.stop("a");
+        cluster.start("a", "f");
+
+        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> {
+            handOverTo("a");
+            cluster.log("a").setMembers(cluster.members.keySet());
+        });
+
+        await().atMost(PATIENCE).until(() -> !cluster.failures.isEmpty());
+        assertThat(cluster.failures.getFirst()).hasMessageContaining("a member");
     }
 
     @Test
@@ -459,8 +502,10 @@ class ReplicaTest {
         try (var leader = new Puppet(cluster, "b", "f")) {
             assertThat(leader.appendMembers(100, null, 1, ALL)).succeedsWithin(PATIENCE);
             assertThat(log.members()).containsExactly(ALL);
-            expectToFail(() -> assertThatThrownBy(() -> await().atMost(PATIENCE).until(() -> !log.isAlive()))
-                    .isInstanceOf(ConditionTimeoutException.class));
+            await().atMost(PATIENCE).until(log.division().getInfo()::isCandidate);
+            assertThat(leader.append(100, TermIndex.valueOf(1, 0), -1, 10)).succeedsWithin(PATIENCE);
+            assertThat(log.isAlive()).isTrue();
+            assertThat(cluster.failures).isEmpty();
         }
     }
 

@@ -3,6 +3,7 @@ package org.tamberlane.consensus.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 
 /** The replacements of members that a replica has applied, each an empty file. Raft keeps only the present members. */
@@ -21,12 +22,20 @@ public record Replacements(Path folder) {
     }
 
     public boolean has(String leaving, String joining) throws IOException {
+        return names().contains(name(leaving, joining));
+    }
+
+    public boolean hasLeft(String member) throws IOException {
+        return names().stream().anyMatch(name -> name.startsWith(name(member, "")));
+    }
+
+    /** Listed, since the names that are asked for may be any text. */
+    private List<String> names() throws IOException {
         if (!Files.isDirectory(folder)) {
-            return false;
+            return List.of();
         }
-        // Listed, since the names may be any text.
         try (var files = Files.list(folder)) {
-            return files.anyMatch(file -> file.getFileName().toString().equals(name(leaving, joining)));
+            return files.map(file -> file.getFileName().toString()).toList();
         }
     }
 

@@ -256,6 +256,10 @@ final class Appender extends LogAppenderBase {
     /** It names an entry that the follower is known to have, since it may arrive before those on their way. */
     private void sendHeartbeat() {
         heartbeatIsWanted = false;
+        if (getLeaderState().isFollowerBootstrapping(follower)) {
+            // Otherwise only an idle leader looks whether a new member has fallen silent.
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
         long matched = follower.getMatchIndex();
         send(following(matched < 0 || isBusyElsewhere ? null : getPrevious(matched + 1)));
     }

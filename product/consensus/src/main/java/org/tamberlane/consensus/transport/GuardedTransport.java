@@ -142,7 +142,7 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
             case RequestVoteRequestProto request ->
                 guard(request.getServerRequest()).askForVote(request, addressee(request.getServerRequest()));
             case StartLeaderElectionRequestProto request ->
-                addressee(request.getServerRequest()).call().startLeaderElection(request);
+                addressee(request.getServerRequest()).handOver(request);
             case ReadIndexRequestProto request ->
                 addressee(request.getServerRequest()).readIndex(request);
             case String name

@@ -10,6 +10,8 @@ import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceBlockingStub;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceFutureStub;
@@ -17,6 +19,7 @@ import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ListenableF
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelFactory;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
@@ -26,9 +29,12 @@ import org.apache.ratis.thirdparty.io.netty.channel.ReflectiveChannelFactory;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.SocketChannel;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The connections to another replica, whose answers arrive on the Raft thread. Safe for any thread. */
 final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
 
     /** A new dial loses what is on its way, so a transfer is worth waiting out a stall for. */
@@ -80,6 +86,16 @@ final class Peer {
 
     Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request) {
         return send().requestVote(request);
+    }
+
+    /** Never throws. If it did so at once, Ratis would never end the hand-over, and so refuse writes for good. */
+    StartLeaderElectionReplyProto handOver(StartLeaderElectionRequestProto request) {
+        try {
+            return call().startLeaderElection(request);
+        } catch (StatusRuntimeException e) {
+            LOG.warn("A hand-over failed: {}", e.getMessage());
+            return StartLeaderElectionReplyProto.getDefaultInstance();
+        }
     }
 
     CompletableFuture<ReadIndexReplyProto> readIndex(ReadIndexRequestProto request) {

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -31,6 +32,8 @@ import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Poll;
 import org.tamberlane.consensus.gate.Position;
+import org.tamberlane.consensus.storage.DiskWaits;
+import org.tamberlane.consensus.storage.PromiseFiles;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
@@ -47,6 +50,8 @@ public final class ShardGuard {
     private final Gate gate;
     private final Candidacy candidacy = new Candidacy();
     private final DiskWaits disk = new DiskWaits();
+    private final PromiseFiles files;
+    private final ElectionPause electionPause;
     private final Poll poll;
     private final LogWrites writes;
     private final SnapshotIntake snapshots;
@@ -71,7 +76,8 @@ public final class ShardGuard {
             int members,
             BooleanSupplier stateIsWhole,
             BooleanSupplier isCutOff,
-            Strain strain)
+            Strain strain,
+            Consumer<Throwable> onFailure)
             throws IOException {
         this.division = division;
         this.folder = folder;
@@ -80,7 +86,10 @@ public final class ShardGuard {
                 .installIn(division);
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
-        this.gate = new Gate(folder);
+        this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
+        files.installIn(division);
+        this.electionPause = new ElectionPause(division);
+        this.gate = new Gate(files);
         this.writes = new LogWrites(division);
         this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
         this.canvass = new Canvass(division);
@@ -197,6 +206,7 @@ public final class ShardGuard {
     }
 
     RequestVoteReplyProto onVoteRequest(RequestVoteRequestProto request, RaftServer server) throws IOException {
+        files.requireSound();
         if (Messages.isProbe(request)) {
             return testify(request);
         }
@@ -210,7 +220,7 @@ public final class ShardGuard {
         disk.begin(System.nanoTime());
         try {
             RequestVoteReplyProto reply = server.requestVote(request);
-            folder.syncLogNames();
+            files.syncLogNames();
             return reply;
         } finally {
             disk.end(System.nanoTime());
@@ -269,6 +279,7 @@ public final class ShardGuard {
             appendedNanos = System.nanoTime();
             heardLeader = true;
             var answer = server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request));
+            electionPause.update();
             if (request.getEntriesCount() == 0) {
                 return answer.thenApply(reply -> durably(reply, true));
             }
@@ -286,10 +297,17 @@ public final class ShardGuard {
         if (!gate.mayFollow(request.getLeaderTerm())) {
             throw new IOException("Term " + request.getLeaderTerm() + " is over");
         }
-        InstallSnapshotReplyProto reply = snapshots.take(request, server);
+        InstallSnapshotReplyProto reply;
+        try {
+            reply = snapshots.take(request, server);
+        } catch (IOException e) {
+            files.checkDisk();
+            throw e;
+        }
+        electionPause.update();
         if (request.getSnapshotChunk().getDone()) {
-            folder.syncNames();
-            folder.syncLogNames();
+            files.syncNames();
+            files.syncLogNames();
         }
         return reply;
     }
@@ -323,7 +341,7 @@ public final class ShardGuard {
         }
         Future<RequestVoteReplyProto> answer = canvass.ask(request, peer);
         // Its own vote must be durable before any other counts, but the voters can sync theirs meanwhile.
-        folder.syncLogNames();
+        files.syncLogNames();
         RequestVoteReplyProto reply = canvass.await(answer).orElse(refusal);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
@@ -354,8 +372,9 @@ public final class ShardGuard {
     private AppendEntriesReplyProto durably(AppendEntriesReplyProto reply, boolean isHeartbeat) {
         try {
             if (!isHeartbeat) {
-                folder.syncLogNames();
+                files.syncLogNames();
             }
+            files.requireSound();
             advance();
             return reply;
         } catch (IOException e) {
@@ -364,6 +383,7 @@ public final class ShardGuard {
     }
 
     private void requireFloor() throws IOException {
+        files.requireSound();
         if (gate.stage() == Gate.Stage.POLLING) {
             throw new IOException("This replica is still polling its peers");
         }

@@ -1,4 +1,4 @@
-package org.tamberlane.consensus.transport;
+package org.tamberlane.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
