@@ -70,6 +70,11 @@ public final class Auctioneer {
         return requestIsValid;
     }
 
+    /** For a request that came with a privacy signal outside its body, after {@link #read}. */
+    public void forbidPersonalData() {
+        request.context.privacy.forbid();
+    }
+
     /** Why the last body was refused. */
     public String problem() {
         return problem;
@@ -99,7 +104,7 @@ public final class Auctioneer {
         losers.start();
         long postings = candidates.start(index, fundedSlots);
         for (int i = 0; i < request.imps.size(); i++) {
-            opportunity.select(request.imps.get(i));
+            opportunity.select(i);
             NoBidReason reason = work.isOutOfTime() ? NoBidReason.TOO_COSTLY : refusalOfImp();
             if (reason == null) {
                 reason = auction(i, bids[bidCount]);
@@ -134,6 +139,9 @@ public final class Auctioneer {
         }
         if (!request.allowedSeats.allows(opportunity.seat) || request.blockedSeats.contains(opportunity.seat)) {
             return NoBidReason.SEAT;
+        }
+        if (request.understood && request.context.privacy.demandsDisclosure) {
+            return NoBidReason.DISCLOSURE;
         }
         return request.understood && request.creativeLimits.canBeJudged() ? null : NoBidReason.UNREADABLE_RESTRICTION;
     }
@@ -171,6 +179,7 @@ public final class Auctioneer {
             Reservation reservation = buyer.reserve(bid);
             if (reservation != null) {
                 bid.setReservation(reservation);
+                opportunity.pods.take(bid.page(), bid.fit.ad);
                 adBytes += bytes;
                 work.add(bytes / BYTES_PER_WORK);
                 buyer.countMatches(bid.slot(), MatchOutcome.BID, 1);

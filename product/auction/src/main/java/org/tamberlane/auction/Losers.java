@@ -79,7 +79,7 @@ final class Losers {
         int refused = refusedSlots.size();
         Arrays.sort(refusedSlots.elements(), 0, refused);
         for (int pick = 0; pick < picks.size(); pick += 3) {
-            opportunity.select(opportunity.request.imps.get(picks.getInt(pick)));
+            opportunity.select(picks.getInt(pick));
             int weight = (int) Math.min(rarity * stride * picks.getInt(pick + 1), Integer.MAX_VALUE);
             int winner = picks.getInt(pick + 2);
             candidates.startImp();

@@ -9,6 +9,8 @@ public enum NoBidReason {
     CURRENCY,
     /** {@code wseat} or {@code bseat} excludes our seat. */
     SEAT,
+    /** The request requires bids to say who paid for the ad, under the Digital Services Act. */
+    DISCLOSURE,
     /** The request carries a restriction that can't be evaluated, such as a floor that is not a number. */
     UNREADABLE_RESTRICTION,
     /** {@code imp.exp}, or the wait until {@code imp.dt}, is longer than the win window. */

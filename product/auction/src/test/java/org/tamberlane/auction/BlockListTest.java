@@ -99,6 +99,19 @@ class BlockListTest {
         assertThat(market.bids(BANNER_IMP, "'app':{'bundle':'com.good.app'}")).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'site':{'id':'1','publisher':{'domain':'bad.example'}}                          | false
+        'site':{'domain':'good.example','publisher':{'domain':'https://a.bad.example'}} | false
+        'app':{'bundle':'com.good','publisher':{'domain':'bad.example'}}                | false
+        'site':{'domain':'good.example','publisher':{'domain':'Good News, Inc.'}}       | true
+        'site':{'domain':'good.example','publisher':'7'}                                | true
+        """)
+    void aPublishersDomainIsBlockedToo(String property, boolean bids) {
+        assertThat(Market.withTargeting("'blocked_properties':['bad.example']").bids(BANNER_IMP, property))
+                .isEqualTo(bids);
+    }
+
     @Test
     void aWildcardThatCannotBeMatchedInARequestGetsNoBid() {
         assertThat(Market.withCreative(BANNER).answer(BANNER_IMP, "'badv':['*acme*']"))

@@ -27,7 +27,10 @@ class CanadaTest {
             BitSet express = vendors();
             BitSet implied = vendors();
             BitSet disclosed = vendors();
-            boolean restricted = random.nextInt(8) == 0;
+            boolean restricts = random.nextInt(4) == 0;
+            BitSet restricted = vendors();
+            int purpose = 3 + random.nextInt(2);
+            int type = random.nextInt(3);
             String core = bits(1, 6)
                     + bits(random.nextInt(), 32)
                     + "0".repeat(113)
@@ -35,14 +38,17 @@ class CanadaTest {
                     + PURPOSE_4
                     + list(express, highestFirst)
                     + list(implied, highestFirst)
-                    + (restricted ? bits(1, 12) + bits(4, 6) + "00" + list(express, highestFirst) : bits(0, 12));
+                    + (restricts
+                            ? bits(1, 12) + bits(purpose, 6) + bits(type, 2) + list(restricted, highestFirst)
+                            : bits(0, 12));
             boolean discloses = random.nextInt(4) == 0;
             String gpp =
                     "DBABDA~" + base64(core) + (discloses ? "." + base64("001" + list(disclosed, highestFirst)) : "");
 
-            boolean consent = (express.get(VENDOR) || implied.get(VENDOR))
-                    && !restricted
-                    && (!discloses || disclosed.isEmpty() || disclosed.get(VENDOR));
+            boolean free = !restricts || purpose != 4 || !restricted.get(VENDOR);
+            boolean consent =
+                    ((express.get(VENDOR) && (free || type == 1)) || (implied.get(VENDOR) && (free || type == 2)))
+                            && (!discloses || disclosed.isEmpty() || disclosed.get(VENDOR));
             boolean used = Consents.segmentsAreUsed(market, "'gpp':'" + gpp + "','gpp_sid':[5]", "");
             assertThat(used && !consent).as(gpp).isFalse();
             consents += consent ? 1 : 0;
@@ -84,7 +90,7 @@ class CanadaTest {
         return (highestFirst ? bits(highest, 16) : "") + "1" + bits(ranges, 12) + text;
     }
 
-    private static String fibonacci(int number) {
+    static String fibonacci(int number) {
         List<Integer> weights = new ArrayList<>();
         for (int weight = 1, next = 2; weight <= number; next += weight, weight = next - weight) {
             weights.add(weight);
@@ -98,12 +104,12 @@ class CanadaTest {
         return code.reverse().toString();
     }
 
-    private static String bits(int value, int count) {
+    static String bits(int value, int count) {
         String digits = Integer.toBinaryString(value);
         return "0".repeat(count - digits.length()) + digits;
     }
 
-    private static String base64(String bits) {
+    static String base64(String bits) {
         byte[] bytes = new byte[Math.ceilDiv(bits.length(), 8)];
         for (int i = 0; i < bits.length(); i++) {
             bytes[i / 8] |= (byte) ((bits.charAt(i) - '0') << (7 - i % 8));

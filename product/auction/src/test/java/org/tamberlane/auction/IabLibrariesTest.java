@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.auction.Consents.segmentsAreUsed;
 
 import com.iab.gpp.encoder.GppModel;
+import com.iab.gpp.encoder.datatype.RangeEntry;
 import com.iab.gpp.encoder.section.EncodableSection;
 import com.iab.gpp.encoder.section.Sections;
 import com.iabtcf.decoder.TCString;
@@ -123,6 +124,20 @@ class IabLibrariesTest {
             String text = model.encode();
             assertThat(usedUnder(text, 2)).as(text).isEqualTo(europe);
             assertThat(usedUnder(text, 5)).as(text).isEqualTo(express || implied);
+        }
+    }
+
+    @Test
+    void canadasRestrictionsAsTheEncoderWritesThem() {
+        for (int restricted : List.of(Consents.VENDOR, Consents.VENDOR + 1)) {
+            var model = new GppModel();
+            model.setFieldValue(5, "PurposesExpressConsent", Collections.nCopies(24, true));
+            model.setFieldValue(5, "VendorExpressConsent", new ArrayList<>(List.of(Consents.VENDOR)));
+            model.setFieldValue(
+                    5,
+                    "PubRestrictions",
+                    new ArrayList<>(List.of(new RangeEntry(4, 0, new ArrayList<>(List.of(7, restricted))))));
+            assertThat(usedUnder(model.encode(), 5)).as(model.encode()).isEqualTo(restricted != Consents.VENDOR);
         }
     }
 

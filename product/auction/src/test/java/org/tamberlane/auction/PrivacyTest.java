@@ -203,7 +203,7 @@ class PrivacyTest {
     @Test
     void aDisclosureRuleThatCannotBeReadGetsNoBid() {
         assertThat(Market.withCreative(BANNER).answer(BANNER_IMP, "'regs':{'ext':{'dsa':[{'dsarequired':3}]}}"))
-                .isEqualTo("UNREADABLE_RESTRICTION");
+                .isEqualTo("DISCLOSURE");
     }
 
     private static String answer(Market market, String fields) {

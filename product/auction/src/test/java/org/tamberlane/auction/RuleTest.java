@@ -51,7 +51,9 @@ class RuleTest {
             'wlang':['de']                      | 'language':'en'                       | NO_FUNDED_MATCH
             'wlang':['de']                      |                                       | NO_FUNDED_MATCH
             'pmp':{'private_auction':1}         |                                       | PRIVATE_AUCTION
-            'regs':{'ext':{'dsa':{'dsarequired':2}}} |                                  | UNREADABLE_RESTRICTION
+            'regs':{'ext':{'dsa':{'dsarequired':2}}} |                                  | DISCLOSURE
+            'regs':{'ext':{'dsa':{'required':3}}}    |                                  | DISCLOSURE
+            'regs':{'ext':{'dsa':{'required':1}}}    |                                  | c
             """)
     void onTheRequest(String rule, String creative, String answer) {
         Market market = Market.withCreative(creative == null ? BANNER : BANNER + "," + creative);

@@ -2,6 +2,7 @@ package org.tamberlane.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.Charset;
@@ -184,9 +185,68 @@ class FlawsTest {
                 .containsExactlyInAnyOrder(
                         "targeting.blocked_categories[1]",
                         "creatives[0].categories",
+                        "creatives[0].markup",
                         "creatives[0].duration",
                         "creatives[0].protocol",
                         "creatives[1].categories");
+    }
+
+    /** AD is an inline ad's start, up to its creative, and FILE an MP4. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            AD<Linear>FILE</Linear>END                                                     | ""
+            <VAST><Ad><Wrapper><VASTAdTagURI>https://a.example/?a&b</VASTAdTagURI></Wrapper></Ad></VAST> | ""
+            <VAST version='3.0'/>                                                          | markup
+            https://ads.example/vast.xml                                                   | markup
+            <div><img src=x></div>                                                         | markup
+            <VAST><Ad><Wrapper/></Ad></VAST>                                               | markup
+            AD<Linear>FILE</Lin                                                            | markup
+            AD<Linear><MediaFiles/></Linear>END                                            | markup
+            AD<Linear skipoffset='00:00:05'>FILE</Linear>END                               | skippable
+            AD<NonLinearAds><NonLinear/></NonLinearAds>END                                 | linear
+            AD<Linear><MediaFile type='video/webm'>https://a.example</MediaFile></Linear>END | mimes
+            AD<Linear><MediaFile apiFramework='VPAID'>https://a.example</MediaFile></Linear>END | apis
+            """)
+    void aVastWithNoAdOrAnotherThanIsDeclaredHasAWarning(String markup, String field) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0"))
+                .put("type", "video")
+                .put("duration", 15)
+                .put("protocol", markup.contains("Wrapper") ? 6 : 3)
+                .put(
+                        "markup",
+                        markup.replace("AD<", "<VAST><Ad><InLine><")
+                                .replace("END", "</InLine></Ad></VAST>")
+                                .replace("FILE", "<MediaFile type='video/mp4'>https://a.example/a.mp4</MediaFile>"))
+                .putArray("mimes")
+                .add("video/mp4");
+        assertThat(Flaws.of(CampaignJson.read(json)))
+                .extracting(Flaw::field)
+                .isEqualTo(field.isEmpty() ? List.of() : List.of("creatives[0]." + field));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "${TAMBERLANE_BILING_URL}, true",
+        "${TAMBERLAINE_BILLING_URL}, true",
+        "${tamberlane_billing_url}, true",
+        "${TABMERLANE_BILLING_URL}, true",
+        "${BILLING_URL}, true",
+        "{{Tamberlane-Billing-Url}}, true",
+        "${TAMBERLANE_BILLING}, true",
+        "${TAMBERLANE_BILLING_URL}, false",
+        "${AUCTION_PRICE}, false",
+        "[TIMESTAMP], false",
+        "https://tamberlane.example/billing_url, false",
+        "{terminal_url:1}, false",
+        "`${terminal_url}`, false",
+        "`${user.billing_url}`, false"
+    })
+    void aMisspeltMacroIsRefused(String markup, boolean refused) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0")).put("markup", markup);
+        Throwable refusal = catchThrowable(() -> CampaignJson.read(json));
+        assertThat(refusal != null && refusal.getMessage().contains("misspelt")).isEqualTo(refused);
     }
 
     private static ObjectNode with(String list, String entry) {

@@ -15,6 +15,7 @@ const REASONS = {
   no_notices: "The exchange's notices have stopped",
   deadline: "Out of time",
   unsent: "Too late to send",
+  disclosure: "Needs a DSA disclosure",
   unreadable_restriction: "Unreadable rule",
 };
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tamberlane.auction.json.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.security.SecureRandom;
 import java.util.List;
 import org.tamberlane.auction.json.Effort;
@@ -11,6 +13,7 @@ import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.json.Utf8;
 import org.tamberlane.auction.json.Words;
 import org.tamberlane.campaign.meaning.Entries;
+import org.tamberlane.campaign.meaning.MediaTypes;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Reading;
 
@@ -29,6 +32,7 @@ public enum Kind {
     CATEGORY,
     /** Only the part before any dash counts. */
     LANGUAGE,
+    /** A content type's other names and its parameters make no difference. */
     MIME,
     EXCHANGE,
     /** Of segments. */
@@ -36,7 +40,8 @@ public enum Kind {
     // Ids, in which letter case matters.
     SEGMENT,
     DEAL,
-    SEAT;
+    SEAT,
+    POD;
 
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;
@@ -52,9 +57,10 @@ public enum Kind {
 
     private static final char ID = (char) Text.of("id").word(0);
 
-    private static final long JPEG = MIME.key("image/jpeg");
+    private static final Long2LongMap TYPE_BY_ALIAS = new Long2LongOpenHashMap();
 
     static {
+        MediaTypes.TYPE_BY_ALIAS.forEach((alias, type) -> TYPE_BY_ALIAS.put(MIME.key(alias), MIME.key(type)));
         // Loads the tables for international names, which a request could not wait for.
         var _ = PropertyNames.blocked("https://bücher.example/%20");
         var _ = CITY.key("u\u0308");
@@ -76,8 +82,8 @@ public enum Kind {
             return hash(name, start(name), name.length());
         }
         long key = hash(value, from, to);
-        if (this == MIME && value.is("image/jpg")) { // the specifications' own spelling
-            return JPEG;
+        if (this == MIME) {
+            return TYPE_BY_ALIAS.getOrDefault(key, key);
         }
         return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
     }
@@ -223,7 +229,9 @@ public enum Kind {
             int to = plainEnd(value, from);
             return isPlainHost(value, from, to) ? to : NOT_PLAIN;
         }
-        int to = this == LANGUAGE ? Math.min(value.find('-', from), value.find('_', from)) : value.length();
+        int to = this == LANGUAGE
+                ? Math.min(value.find('-', from), value.find('_', from))
+                : this == MIME ? value.find(';', from) : value.length();
         while (to > from && value.at(to - 1) == ' ') {
             to--;
         }

@@ -12,6 +12,8 @@ import org.tamberlane.auction.privacy.VendorLists.Coding;
 final class CanadaSection {
     private static final Coding[] CODINGS = Coding.values();
     private static final int DISCLOSED_VENDORS = 1;
+    private static final int REQUIRE_EXPRESS = 1;
+    private static final int REQUIRE_IMPLIED = 2;
 
     private static final int RESTRICTION_COUNT_BITS = 12;
     private static final int MAX_PADDING_BITS = 24;
@@ -19,7 +21,6 @@ final class CanadaSection {
     private final Bits bits = new Bits();
     private final VendorLists vendors = new VendorLists(bits);
 
-    /** Any publisher restriction counts against it. */
     boolean allows(Text text, int vendorId) {
         // The first strings end before the count of restrictions. A reading that has it is the likelier.
         for (int countBits = RESTRICTION_COUNT_BITS; countBits >= 0; countBits -= RESTRICTION_COUNT_BITS) {
@@ -41,8 +42,7 @@ final class CanadaSection {
     private boolean consents(Text text, int vendorId, Coding coding, int countBits) {
         int end = text.find('.', 0);
         bits.open(text, 0, end);
-        boolean consent = coreConsents(vendorId, coding);
-        bits.require(bits.read(countBits) == 0);
+        boolean consent = coreConsents(vendorId, coding, countBits);
         bits.require(bits.remaining() <= MAX_PADDING_BITS && bits.read(bits.remaining()) == 0);
         while (end < text.length() && bits.isSound()) {
             int from = end + 1;
@@ -53,13 +53,25 @@ final class CanadaSection {
         return consent;
     }
 
-    private boolean coreConsents(int vendorId, Coding coding) {
+    private boolean coreConsents(int vendorId, Coding coding, int countBits) {
         bits.require(bits.read(6) == 1);
         bits.skip(36 + 36 + 12 + 12 + 6 + 12 + 12 + 6 + 1 + 12); // from the time created to the special features
         boolean express = TcString.has(bits.read(TcString.PURPOSES), TcString.PERSONALISED_ADS);
         boolean implied = TcString.has(bits.read(TcString.PURPOSES), TcString.PERSONALISED_ADS);
         express &= vendors.include(vendorId, coding);
         implied &= vendors.include(vendorId, coding);
+        for (int restrictions = bits.read(countBits); restrictions > 0 && bits.isSound(); restrictions--) {
+            int purpose = bits.read(6);
+            int type = bits.read(2);
+            bits.require(purpose >= 1 && purpose <= TcString.PURPOSES);
+            boolean restricted = coding == Coding.FIXED
+                    ? vendors.rangesInclude(vendorId, TcString.ANY_VENDOR)
+                    : vendors.include(vendorId, coding);
+            if (restricted && purpose == TcString.PERSONALISED_ADS) {
+                express &= type == REQUIRE_EXPRESS;
+                implied &= type == REQUIRE_IMPLIED;
+            }
+        }
         return express || implied;
     }
 }

@@ -8,11 +8,12 @@ import org.tamberlane.auction.json.Text;
  */
 final class GppString {
     static final int TCF_EUROPE = 2;
+    static final int HEADER = 3;
+    static final int SIGNAL_INTEGRITY = 4;
     static final int TCF_CANADA = 5;
     static final int US_PRIVACY = 6;
 
     private static final int HIGHEST_ID = Long.SIZE - 1;
-    private static final int HEADER_TYPE = 3;
 
     private final Bits header = new Bits();
     private final Text section = new Text();
@@ -37,7 +38,7 @@ final class GppString {
         }
         int end = text.find('~', 0);
         header.open(text, 0, end);
-        header.require(header.read(6) == HEADER_TYPE && header.read(6) == 1);
+        header.require(header.read(6) == HEADER && header.read(6) == 1);
         int last = 0;
         for (int ranges = header.read(12); ranges > 0 && header.isSound(); ranges--) {
             boolean several = header.flag();

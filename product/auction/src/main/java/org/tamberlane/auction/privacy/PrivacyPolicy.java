@@ -57,6 +57,7 @@ public final class PrivacyPolicy {
     private boolean sectionAllows(int id, int vendorId) {
         Text section = gpp.section(id);
         return switch (id) {
+            case GppString.HEADER, GppString.SIGNAL_INTEGRITY -> true;
             case TCF_CANADA -> canada.allows(section, vendorId);
             case US_PRIVACY -> section.isEmpty() ? signals.hasUsPrivacy : UsSections.usPrivacyAllows(section);
             default -> us.allows(id, section);

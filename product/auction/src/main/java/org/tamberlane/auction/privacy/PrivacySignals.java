@@ -117,19 +117,21 @@ public final class PrivacySignals {
         }
     }
 
-    /** -1 says that no section applies, and 0 that it is not yet known. */
+    /** -1 says that no section applies, and 0 that it is not yet known. The header and its checksum say nothing. */
     private void readGppSections(JsonValues in) {
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             int id = in.integer(0);
-            gppSectionsStated |= id != 0;
-            gppSections |= id > 0 ? GppString.bit(id) : 0;
+            if (id != 0 && id != GppString.HEADER && id != GppString.SIGNAL_INTEGRITY) {
+                gppSectionsStated = true;
+                gppSections |= id > 0 ? GppString.bit(id) : 0;
+            }
         }
     }
 
     private void readDsa(JsonValues in) {
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.DSAREQUIRED) {
+            if (field == Field.DSAREQUIRED || field == Field.REQUIRED) {
                 demandsDisclosure |= in.integer(0) >= DSA_REQUIRED;
             } else {
                 in.skip();

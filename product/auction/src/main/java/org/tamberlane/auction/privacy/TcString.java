@@ -13,7 +13,7 @@ final class TcString {
     static final int PERSONALISED_ADS = 4;
     private static final int REQUIRE_CONSENT = 1;
     private static final int LEAST_CMP_ID = 2;
-    private static final int ANY_VENDOR = 0xFFFF;
+    static final int ANY_VENDOR = 0xFFFF;
 
     private static final int DISCLOSED_VENDORS = 1;
     private static final int ALLOWED_VENDORS = 2;

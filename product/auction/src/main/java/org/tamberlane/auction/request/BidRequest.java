@@ -65,7 +65,7 @@ public final class BidRequest {
                 default -> creativeLimits.read(field, in);
             }
         }
-        understood = in.endPart(outer) && !context.privacy.demandsDisclosure && context.quantity.understood;
+        understood = in.endPart(outer) && context.quantity.understood;
         creativeLimits.finish();
         context.finish();
         checkIds();

@@ -12,7 +12,7 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 /** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense matches no target, and passes no block. */
 public final class Context {
     /** A page may have a hundred parent domains, or be a copy of a copy. */
-    private static final int PAGE_EFFORT = 1000;
+    static final int PAGE_EFFORT = 1000;
 
     /** Of the site or app, or both if the request has both. */
     public final KeySet properties = new KeySet();
@@ -27,7 +27,7 @@ public final class Context {
     /** 0 if unknown. */
     public int deviceType;
 
-    final PrivacySignals privacy = new PrivacySignals();
+    public final PrivacySignals privacy = new PrivacySignals();
 
     /** For all the request's imps. */
     final Quantity quantity = new Quantity();

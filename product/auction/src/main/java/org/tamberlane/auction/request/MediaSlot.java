@@ -26,6 +26,16 @@ public final class MediaSlot extends Slot {
     public int linearity;
 
     public boolean allowsSkipping;
+    public boolean showsCompanions;
+
+    /** The most ads that it plays in a row. */
+    public int maxAds;
+
+    /** The key of its {@code podid}, or {@link Kind#NO_KEY}. */
+    public long pod;
+
+    /** Its {@code poddedupe}. */
+    public final KeySet podSeparations = new KeySet();
 
     void read(JsonValues in) {
         clear();
@@ -44,6 +54,15 @@ public final class MediaSlot extends Slot {
                 case Field.H -> height = in.integer(0);
                 case Field.LINEARITY -> linearity = in.integer(0);
                 case Field.SKIP -> allowsSkipping = in.flagOrOther(1) == 1;
+                case Field.MAXSEQ -> maxAds = in.maximum();
+                case Field.PODID -> pod = CommonValues.readKey(in, Kind.POD);
+                case Field.PODDEDUPE -> CommonValues.readCodes(in, podSeparations);
+                case Field.COMPANIONAD -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        showsCompanions |= in.atObject();
+                        in.skip();
+                    }
+                }
                 case Field.MINCPMPERSEC, Field.DURFLOORS -> floor.read(field, in);
                 default -> readShared(field, in);
             }
@@ -67,5 +86,9 @@ public final class MediaSlot extends Slot {
         height = 0;
         linearity = 0;
         allowsSkipping = true;
+        showsCompanions = false;
+        maxAds = Integer.MAX_VALUE;
+        pod = Kind.NO_KEY;
+        podSeparations.clear();
     }
 }

@@ -20,7 +20,7 @@ public final class Page {
     private final IntArrayList positions = new IntArrayList();
     private final Sites sites = new Sites();
     private final KeySet blockableProperties = new KeySet();
-    private final KeySet ofStoreUrl = new KeySet();
+    private final KeySet ofOptionalNames = new KeySet();
     private final ParsedAddresses storeUrls = new ParsedAddresses((url, keys) -> {
         Apps.addStoreUrl(url, sites, keys);
         return true;
@@ -36,7 +36,7 @@ public final class Page {
         this.in = in;
     }
 
-    /** What a block list is held against: the app's names, the domain, the page's host and their parent domains. */
+    /** What a block list is held against: the app's names, the domain, the page's host, the publisher's domain and their parent domains. */
     public KeySet blockableProperties() {
         if (!hostsRead) {
             readHosts();
@@ -90,7 +90,7 @@ public final class Page {
         hostsRead = true;
         hidesSite = false;
         blockableProperties.clear();
-        ofStoreUrl.clear();
+        ofOptionalNames.clear();
         boolean stated = false;
         boolean outer = in.beginPart();
         for (int i = 0; i < positions.size(); i++) {
@@ -116,12 +116,13 @@ public final class Page {
                         hidesSite |= !Apps.addBlockable(bundle, blockableProperties);
                     }
                     case Field.STOREURL -> readStoreUrl();
+                    case Field.PUBLISHER -> readPublisher();
                     default -> in.skip();
                 }
             }
         }
         hidesSite |= !in.endPart(outer) || (stated && blockableProperties.isEmpty());
-        blockableProperties.addAll(ofStoreUrl);
+        blockableProperties.addAll(ofOptionalNames);
     }
 
     /** A request need not have one, so one that is no text raises no doubt. */
@@ -132,7 +133,21 @@ public final class Page {
         }
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             if (in.atScalar()) {
-                storeUrls.add(CommonValues.readApp(in), ofStoreUrl, in.effort);
+                storeUrls.add(CommonValues.readApp(in), ofOptionalNames, in.effort);
+            } else {
+                in.skip();
+            }
+        }
+    }
+
+    /** Prebid puts the site's root domain here. Others put a company's name, so one that is no domain raises no doubt. */
+    private void readPublisher() {
+        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.DOMAIN) {
+                for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                    in.effort.spend(Context.PAGE_EFFORT);
+                    sites.addBlockable(CommonValues.readName(in, Kind.PROPERTY), ofOptionalNames);
+                }
             } else {
                 in.skip();
             }

@@ -7,9 +7,9 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
-import org.tamberlane.auction.rules.Declarations;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.meaning.Declarations;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
@@ -88,14 +88,15 @@ public final class AdTexts {
         template.open().raw(creative.id().getBytes(UTF_8));
         template.close();
         JsonOutput text = template.open();
-        writeDeclarations(campaignId, creative, text);
+        Declarations declared = Declarations.of(creative);
+        writeDeclarations(campaignId, creative, declared, text);
         String markup = switch (creative.format()) {
             case Creative.Banner banner -> {
                 text.raw(",\"mtype\":1");
                 yield banner.markup();
             }
-            case Creative.Video video -> writeMedia(2, video.media(), text);
-            case Creative.Audio audio -> writeMedia(3, audio.media(), text);
+            case Creative.Video video -> writeMedia(2, video.media(), declared.vast(), text);
+            case Creative.Audio audio -> writeMedia(3, audio.media(), declared.vast(), text);
             case Creative.Native _ -> {
                 text.raw(",\"mtype\":4");
                 yield "";
@@ -109,7 +110,7 @@ public final class AdTexts {
         }
     }
 
-    private void writeDeclarations(String campaignId, Creative creative, JsonOutput out) {
+    private void writeDeclarations(String campaignId, Creative creative, Declarations declared, JsonOutput out) {
         out.raw("\",\"cid\":").quoted(campaignId).raw(",\"crid\":").quoted(crid.of(campaignId, creative));
         out.raw(",\"adomain\":[").quoted(ascii(creative.domain())).raw(']');
         List<String> categories = Entries.categoriesOf(creative);
@@ -117,8 +118,8 @@ public final class AdTexts {
             out.raw(",\"cattax\":").number(creative.categoryTaxonomy());
             out.raw(",\"cat\":").array(categories, out::quoted);
         }
-        writeCodes("attr", Declarations.attributes(creative), out);
-        writeCodes("apis", Declarations.apis(creative), out);
+        writeCodes("attr", declared.attributes(), out);
+        writeCodes("apis", declared.apis(), out);
         if (creative.language() != null) {
             out.raw(",\"language\":").quoted(creative.language());
         }
@@ -139,9 +140,8 @@ public final class AdTexts {
         }
     }
 
-    private static String writeMedia(int markupType, Creative.Media media, JsonOutput out) {
+    private static String writeMedia(int markupType, Creative.Media media, Vast vast, JsonOutput out) {
         out.raw(",\"mtype\":").number(markupType);
-        Vast vast = Vast.of(media);
         out.raw(",\"dur\":").number(Durations.of(media, vast).longestSeconds());
         int protocol = Protocols.needed(media, vast);
         out.raw(",\"protocol\":").number(protocol == Protocols.UNKNOWN ? media.protocol() : protocol);

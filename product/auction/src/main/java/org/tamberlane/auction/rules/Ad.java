@@ -2,7 +2,6 @@ package org.tamberlane.auction.rules;
 
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
@@ -12,13 +11,14 @@ import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.auction.request.Slot;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.BannerMarkup;
 import org.tamberlane.campaign.meaning.Categories;
 import org.tamberlane.campaign.meaning.Category;
+import org.tamberlane.campaign.meaning.Declarations;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
-import org.tamberlane.campaign.meaning.Vast;
 
 /**
  * The rules for one creative, as one of the {@link Clauses}. Its code is the format and its operand the duration in
@@ -36,7 +36,7 @@ final class Ad {
     private static final int APIS = 3;
     static final int APP = 4;
 
-    /** The advertiser's domain and its parents. */
+    /** The advertiser's domain and its parents. The operand is the place of its own among them. */
     static final int DOMAINS = 5;
 
     /**
@@ -57,31 +57,33 @@ final class Ad {
     /** Its categories can't be held against any {@code bcat}. */
     static final int UNCLEAR_CATEGORY = 8;
 
+    /** The versions of a framework that its markup needs, where it declares none of them. */
+    private static final int ANY_API = 9;
+
     private Ad() {}
 
     static void write(Creative creative, Clauses out) {
-        switch (creative.format()) {
-            case Creative.Banner banner -> write(BANNER, 0, () -> BannerAd.write(banner, out), creative, out);
-            case Creative.Video video -> writeMedia(video.media(), video, creative, out);
-            case Creative.Audio audio -> writeMedia(audio.media(), null, creative, out);
-            case Creative.Native parts -> write(NATIVE, 0, () -> NativeAssets.write(parts, out), creative, out);
-        }
-    }
-
-    private static void writeMedia(
-            Creative.Media media, Creative.@Nullable Video video, Creative creative, Clauses out) {
-        Vast vast = Vast.of(media);
-        int seconds = Durations.of(media, vast).longestSeconds();
-        write(video == null ? AUDIO : VIDEO, seconds, () -> MediaAd.write(media, vast, video, out), creative, out);
-    }
-
-    private static void write(int format, int seconds, Runnable formatsClauses, Creative creative, Clauses out) {
-        int ad = out.open(format, seconds);
+        Declarations declared = Declarations.of(creative);
+        int ad = switch (creative.format()) {
+            case Creative.Banner _ -> out.open(BANNER, 0);
+            case Creative.Video video -> out.open(VIDEO, seconds(video.media(), declared));
+            case Creative.Audio audio -> out.open(AUDIO, seconds(audio.media(), declared));
+            case Creative.Native _ -> out.open(NATIVE, 0);
+        };
         int ofFormat = out.open(OF_FORMAT, 0);
-        formatsClauses.run();
+        switch (creative.format()) {
+            case Creative.Banner banner -> BannerAd.write(banner, out);
+            case Creative.Video video -> MediaAd.write(video, declared, out);
+            case Creative.Audio audio -> MediaAd.write(audio.media(), declared, out);
+            case Creative.Native parts -> NativeAssets.write(parts, out);
+        }
         out.close(ofFormat);
-        writeShared(creative, out);
+        writeShared(creative, declared, out);
         out.close(ad);
+    }
+
+    private static int seconds(Creative.Media media, Declarations declared) {
+        return Durations.of(media, declared.vast()).longestSeconds();
     }
 
     /** Whether the imp takes the creative, price aside. Sets the fit's size. */
@@ -132,26 +134,32 @@ final class Ad {
         };
     }
 
+    /** Where one of the shared clauses starts. */
+    static int find(int code, long[] words, int ad) {
+        return Clauses.find(code, words, ad + 1, Clauses.end(words, ad));
+    }
+
     static boolean isAmong(long[] words, int ad, KeySet allowedAdvertisers) {
         if (allowedAdvertisers.isEmpty()) {
             return true;
         }
-        int domains = Clauses.find(DOMAINS, words, ad + 1, Clauses.end(words, ad));
+        int domains = find(DOMAINS, words, ad);
         return allowedAdvertisers.containsAny(words, domains + 1, Clauses.end(words, domains));
     }
 
-    private static void writeShared(Creative creative, Clauses out) {
+    private static void writeShared(Creative creative, Declarations declared, Clauses out) {
         if (!creative.secure() || HttpLoads.first(creative).isPresent()) {
             out.open(INSECURE, 0);
         }
-        out.codes(ATTRIBUTES, Declarations.attributes(creative));
-        out.codes(APIS, Declarations.apis(creative));
+        out.codes(ATTRIBUTES, declared.attributes());
+        out.codes(APIS, declared.apis());
+        if (creative.format() instanceof Creative.Banner banner && BannerMarkup.hidesMraid(banner)) {
+            out.codes(ANY_API, BannerMarkup.MRAID_APIS);
+        }
         if (creative.appBundle() != null) {
             out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::blocked);
         }
-        int domains = out.open(DOMAINS, 0);
-        out.addWithParents(Kind.PROPERTY, creative.domain());
-        out.closeSorted(domains);
+        out.withParents(DOMAINS, Kind.PROPERTY, creative.domain());
         writeCategories(creative, out);
         if (!Categories.areClear(creative)) {
             out.open(UNCLEAR_CATEGORY, 0);
@@ -172,6 +180,7 @@ final class Ad {
                 case INSECURE -> !opportunity.imp.secure;
                 case ATTRIBUTES -> !slot.blockedAttributes.containsAny(words, from, to);
                 case APIS -> slot.apis.containsAll(words, from, to);
+                case ANY_API -> slot.apis.containsAny(words, from, to);
                 case APP ->
                     !limits.blockedAdvertisers.containsAny(words, from, to)
                             && !limits.blockedAdvertisers.contains(Apps.UNNAMED);

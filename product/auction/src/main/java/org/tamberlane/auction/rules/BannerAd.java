@@ -1,11 +1,11 @@
 package org.tamberlane.auction.rules;
 
-import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BannerSlot;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.BannerMarkup;
 
 /** What is particular to a banner, as {@link Clauses}: its sizes, its types and, if it states any, its content types. */
 final class BannerAd {
@@ -13,14 +13,9 @@ final class BannerAd {
     private static final int TYPES = 1;
     private static final int MIMES = 2;
 
-    private static final int TEXT_AD = 1;
-    private static final int IMAGE_AD = 2;
-    private static final int SCRIPT_AD = 3;
-    private static final int IFRAME_AD = 4;
-
     /** A banner that states no content types goes wherever one of these does. */
     private static final long[] USUAL_MIMES = Stream.of(
-                    "text/html", "image/jpeg", "image/png", "image/gif", "text/javascript", "application/javascript")
+                    "text/html", "image/jpeg", "image/png", "image/gif", "text/javascript")
             .mapToLong(Kind.MIME::key)
             .sorted()
             .toArray();
@@ -34,7 +29,7 @@ final class BannerAd {
             out.add(Clauses.pack(size.width(), size.height()));
         }
         out.close(sizes);
-        out.codes(TYPES, banner.bannerType() != 0 ? List.of(banner.bannerType()) : typesSeenIn(banner.markup()));
+        out.codes(TYPES, BannerMarkup.types(banner));
         out.keys(MIMES, Kind.MIME, banner.mimes());
     }
 
@@ -63,24 +58,5 @@ final class BannerAd {
                 || (mimes == to
                         ? supported.containsAny(USUAL_MIMES, 0, USUAL_MIMES.length)
                         : supported.containsAll(words, mimes + 1, to));
-    }
-
-    private static List<Integer> typesSeenIn(String markup) {
-        boolean script = false;
-        boolean iframe = false;
-        boolean image = false;
-        for (int tag = markup.indexOf('<') + 1; tag > 0; tag = markup.indexOf('<', tag) + 1) {
-            script |= startsWith(markup, tag, "script");
-            iframe |= startsWith(markup, tag, "iframe");
-            image |= startsWith(markup, tag, "img");
-        }
-        if (script && iframe) {
-            return List.of(SCRIPT_AD, IFRAME_AD);
-        }
-        return List.of(script ? SCRIPT_AD : iframe ? IFRAME_AD : image ? IMAGE_AD : TEXT_AD);
-    }
-
-    private static boolean startsWith(String markup, int at, String name) {
-        return markup.regionMatches(true, at, name, 0, name.length());
     }
 }

@@ -94,6 +94,7 @@ public final class CampaignRules {
         for (int ad = firstAd, end = texts(words, row); ad < end; ad = Clauses.end(words, ad), index++) {
             trial.cpmNanoUsd = cpmNanoUsd;
             if (Ad.fits(words, ad, opportunity, trial)
+                    && opportunity.pods.admit(words, ad)
                     && meetsTerms(words, row, ad, opportunity, trial)
                     && (++fitting == 1 || random.nextInt(fitting) == 0)) {
                 fit.setCreative(index, ad, trial);

@@ -84,12 +84,19 @@ public final class Clauses {
         return kind.key(text.copy(value));
     }
 
-    /** Adds the value's key, and then those of its parents. */
-    void addWithParents(Kind kind, String value) {
+    /** A clause of the keys of a value and its parents, whose operand is the place of the value's own among them. */
+    void withParents(int code, Kind kind, String value) {
         keys.clear();
         kind.addWithParents(text.copy(value), keys);
+        int clause = open(code, 0);
         for (int i = 0; i < keys.size(); i++) {
             words.add(keys.get(i));
+        }
+        closeSorted(clause);
+        if (!keys.isEmpty()) {
+            words.set(
+                    clause,
+                    pack(words.subList(clause + 1, words.size()).indexOf(keys.get(0)), low(words.getLong(clause))));
         }
     }
 

@@ -1,11 +1,11 @@
 package org.tamberlane.auction.rules;
 
-import java.net.URLConnection;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
 import org.tamberlane.auction.request.WantedAsset.Sort;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.meaning.MediaTypes;
 
 /**
  * The parts of a native ad, and which of them answers each part of a request. Text is never cut to fit. A part has three words:
@@ -79,7 +79,7 @@ public final class NativeAssets {
     }
 
     private static long mimeOf(String url) {
-        String mime = URLConnection.guessContentTypeFromName(url.split("[?#]", 2)[0]);
-        return mime != null && mime.startsWith("image/") ? Kind.MIME.key(mime) : Kind.NO_KEY;
+        String mime = MediaTypes.ofUrl(url);
+        return mime.startsWith("image/") ? Kind.MIME.key(mime) : Kind.NO_KEY;
     }
 }

@@ -23,6 +23,8 @@ public final class Opportunity {
     /** Comparisons of categories since {@link CampaignRules#cost} last counted them. */
     long comparisons;
 
+    public final Pods pods = new Pods();
+
     final Zones zones = new Zones();
 
     /** For the creative being tried. */
@@ -38,19 +40,21 @@ public final class Opportunity {
         seat = settings.seatKey();
         wallMillis = nowMillis;
         comparisons = 0;
+        pods.clear();
         request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());
     }
 
     @SuppressWarnings("ReferenceEquality")
-    public void select(Imp next) {
+    public void select(int place) {
+        Imp next = request.imps.get(place);
         Marketplace ofNext = request.marketplace(next);
         if (imp != next || marketplace != ofNext) { // Storing a reference costs a collector's barrier.
             imp = next;
             marketplace = ofNext;
         }
         latestShowingMillis = next.latestShowingMillis(wallMillis);
-        listed = ofNext.deals.size() + next.listedObjects();
+        listed = ofNext.deals.size() + next.listedObjects() + pods.select(place, next);
     }
 
     /** See {@link CategoryList#relatesTo}. */

@@ -48,6 +48,9 @@ public final class BidEndpoint {
         if (exchange.sheds(responder.backlogNanos(System.nanoTime()))) {
             decline(Decline.OVERLOAD, responder, meters);
         } else if (read(request, meters)) {
+            if (optsOut(request)) {
+                auctioneer.forbidPersonalData();
+            }
             auction(responder, exchange, urls, meters);
         } else {
             meters.countMalformed();
@@ -64,6 +67,12 @@ public final class BidEndpoint {
             meters.countMalformed();
             throw e;
         }
+    }
+
+    /** Prebid Server forwards a browser's Global Privacy Control as the header that the browser sent. */
+    private static boolean optsOut(Request request) {
+        String signal = request.header("sec-gpc");
+        return signal != null && !signal.isEmpty() && !signal.equals("0") && !signal.equalsIgnoreCase("false");
     }
 
     private void auction(Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters) {

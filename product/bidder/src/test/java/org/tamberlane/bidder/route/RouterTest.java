@@ -45,7 +45,8 @@ class RouterTest {
     private static final long BID_NANO_USD = 2_500_000;
     private static final String URL = "/bid/x?key=old+key";
     private static final String CAMPAIGN = """
-            {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "2.50", "creatives":
+            {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "2.50",
+             "targeting": {"blocked_segments": ["s"]}, "creatives":
              [{"id": "b", "type": "banner", "sizes": ["1x1"], "markup": "m", "domain": "a.example"}]}""";
     private static final String BODY = """
             {"id": "r", "tmax": 60000, "imp": [{"id": "1", "banner": {"w": 1, "h": 1}}]}""";
@@ -95,6 +96,12 @@ class RouterTest {
         settings = settings("new-key");
         assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(401);
         assertThat(post("/bid/y?key=new-key", "", BODY, new Client()).status).isEqualTo(404);
+    }
+
+    @Test
+    void globalPrivacyControlInAHeaderHidesSegments() throws Exception {
+        assertThat(post(URL, "Sec-GPC: 1\r\n", BODY, new Client()).status).isEqualTo(204);
+        assertThat(post(URL, "Sec-GPC: 0\r\n", BODY, new Client()).status).isEqualTo(200);
     }
 
     @Test

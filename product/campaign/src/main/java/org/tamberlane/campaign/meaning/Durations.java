@@ -13,16 +13,21 @@ public record Durations(int shortestSeconds, int longestSeconds) {
         int shortest = media.durationSeconds();
         int longest = shortest;
         for (String duration : vast.durations) {
-            Matcher stated = TIME.matcher(duration);
-            int seconds = stated.lookingAt()
-                    ? (int) Math.round(3600 * part(stated, 1) + 60 * part(stated, 2) + part(stated, 3))
-                    : 0;
+            int seconds = seconds(duration);
             if (seconds > 0) {
                 shortest = Math.min(shortest, seconds);
                 longest = Math.max(longest, seconds);
             }
         }
         return new Durations(shortest, longest);
+    }
+
+    /** 0 if it can't be read. */
+    static int seconds(String duration) {
+        Matcher stated = TIME.matcher(duration);
+        return stated.lookingAt()
+                ? (int) Math.round(3600 * part(stated, 1) + 60 * part(stated, 2) + part(stated, 3))
+                : 0;
     }
 
     private static double part(Matcher time, int group) {

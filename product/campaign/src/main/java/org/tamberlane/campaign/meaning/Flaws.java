@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
@@ -15,6 +16,10 @@ import org.tamberlane.campaign.json.InvalidFieldException;
 
 /** Finds the {@link Flaw}s of a campaign. */
 public final class Flaws {
+    /** Our name in capitals before an underscore, anything like it in a macro's brackets, or a billing URL there under any other name. */
+    private static final Pattern MISSPELT_MACRO = Pattern.compile(
+            "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
+
     private final List<Flaw> found = new ArrayList<>();
 
     private Flaws() {}
@@ -81,8 +86,8 @@ public final class Flaws {
                     PropertyNames.blocked(creative.appBundle()).fault());
         }
         switch (creative.format()) {
-            case Creative.Banner banner -> checkMarkup(path + "markup", banner.markup());
-            case Creative.Video video -> checkMedia(path, video.media());
+            case Creative.Banner banner -> checkBanner(path, banner);
+            case Creative.Video video -> checkVideo(path, video, checkMedia(path, video.media()));
             case Creative.Audio audio -> checkMedia(path, audio.media());
             case Creative.Native ad -> checkNative(path, ad);
         }
@@ -114,9 +119,52 @@ public final class Flaws {
         }
     }
 
-    private void checkMedia(String path, Creative.Media media) {
+    private void checkBanner(String path, Creative.Banner banner) {
+        checkMarkup(path + "markup", banner.markup());
+        if (BannerMarkup.hidesMraid(banner)) {
+            warn(
+                    path + "apis",
+                    "",
+                    "has no version of MRAID (3, 5 or 6) though the markup loads mraid.js, so the creative bids only where api lists one");
+        }
+        if (banner.bannerType() != 0 && BannerMarkup.types(banner).size() > 1) {
+            warn(
+                    path + "banner_type",
+                    Integer.toString(banner.bannerType()),
+                    "leaves out a script or an iframe in the markup, so btype is held against that too");
+        }
+    }
+
+    private void checkVideo(String path, Creative.Video video, Vast vast) {
+        if (vast.isSkippable() && !video.skippable()) {
+            warn(
+                    path + "skippable",
+                    "",
+                    "is false though the markup has a skipoffset, so the creative bids only where it may be skipped");
+        }
+        if (video.linear() ? vast.isOnlyOverlay() : vast.isOnlyLinear()) {
+            warn(
+                    path + "linear",
+                    "",
+                    "is not what the markup shows, so the creative does not bid where the request states a linearity");
+        }
+    }
+
+    private Vast checkMedia(String path, Creative.Media media) {
         checkMarkup(path + "markup", media.markup());
         Vast vast = Vast.of(media);
+        if (!vast.hasAd()) {
+            warn(
+                    path + "markup",
+                    media.markup(),
+                    "is no VAST document with a media file, an overlay or a wrapped address, so a player will find no ad in it");
+        } else if (!Vast.isWellFormed(media.markup())) {
+            warn(
+                    path + "markup",
+                    media.markup(),
+                    "is cut short, is not well-formed XML or has a document type, so a player may find no ad in it");
+        }
+        checkFiles(path, media, vast);
         int protocol = Protocols.needed(media, vast);
         if (protocol != media.protocol()) {
             warn(
@@ -134,9 +182,33 @@ public final class Flaws {
                     "differs from a Duration in the markup, so the creative bids only where both %d and %d seconds are allowed"
                             .formatted(durations.shortestSeconds(), durations.longestSeconds()));
         }
+        return vast;
+    }
+
+    private void checkFiles(String path, Creative.Media media, Vast vast) {
+        List<String> types = vast.fileChoices().stream()
+                .flatMap(List::stream)
+                .map(MediaFile::type)
+                .toList();
+        if (!types.isEmpty() && !types.contains("")) {
+            media.mimes().stream()
+                    .filter(type -> !types.contains(MediaTypes.usualName(type)))
+                    .forEach(
+                            type -> warn(
+                                    path + "mimes",
+                                    type,
+                                    "is the type of no media file in the markup, so the creative bids only where one of those is allowed too"));
+        }
+        if (Declarations.hidesVpaid(media, vast)) {
+            warn(
+                    path + "apis",
+                    "",
+                    "has no version of VPAID (1 or 2) though the markup has only VPAID files, so the creative bids only where api lists 2");
+        }
     }
 
     private void checkNative(String path, Creative.Native ad) {
+        checkMarkup(path + "link", ad.link());
         for (int i = 0; i < ad.impressionTrackers().size(); i++) {
             checkMarkup(
                     path + "impression_trackers[" + i + "]",
@@ -146,7 +218,10 @@ public final class Flaws {
             String text = switch (ad.assets().get(i)) {
                 case Creative.Title title -> title.text();
                 case Creative.Data data -> data.text();
-                case Creative.Image _ -> "";
+                case Creative.Image image -> {
+                    checkMarkup(path + "assets[" + i + "].url", image.url());
+                    yield "";
+                }
             };
             add(
                     path + "assets[" + i + "].text",
@@ -161,7 +236,9 @@ public final class Flaws {
         add(
                 field,
                 markup,
-                markup.replace(Creative.BILLING_MACRO, "").contains("TAMBERLANE_BILLING")
+                MISSPELT_MACRO
+                                .matcher(markup.replace(Creative.BILLING_MACRO, ""))
+                                .find()
                         ? "has a misspelt or encoded " + Creative.BILLING_MACRO
                         : Damage.ofText(markup));
     }
