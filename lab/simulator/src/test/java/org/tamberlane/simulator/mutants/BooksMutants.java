@@ -103,13 +103,13 @@ final class BooksMutants {
                         new Edit(
                                 "books/state/EditHandler",
                                 "recentEdits.once(edit.key(),",
-                                "recentEdits.once(Command.NO_KEY,")),
+                                "recentEdits.once(EditCommand.NO_KEY,")),
                 new Mutant(
                         "a turn of the stop switch counts once",
                         new Edit(
                                 "books/state/Switches",
                                 "recentEdits.once(flip.key(),",
-                                "recentEdits.once(Command.NO_KEY,")),
+                                "recentEdits.once(EditCommand.NO_KEY,")),
                 new Mutant(
                         "a patch sets only what it names",
                         new Edit("books/command/Merge", "parts.contains(Part.DAILY_BUDGET) ? ours : theirs", "ours")),
