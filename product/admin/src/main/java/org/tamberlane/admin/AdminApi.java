@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -53,7 +54,9 @@ public final class AdminApi implements WebServer.Handler {
     private final OtherNodes otherNodes;
     private final FleetBoard board = new FleetBoard();
     private final Funnels funnels;
-    private final Stalls stalls;
+    private final Supplier<FleetConfig> fleet;
+    private final Seen seen;
+    final Stalls stalls;
     private final StopSwitches switches;
     private final Supplier<FleetView> view;
     private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(
@@ -61,7 +64,7 @@ public final class AdminApi implements WebServer.Handler {
 
     /** {@code fleet} gives the configuration now in force, so that tokens can change without a restart. */
     public AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet, Replicas replicas) {
-        this(shardsInOrder, fleet, replicas, new Admission(), new Stalls(System::nanoTime));
+        this(shardsInOrder, fleet, replicas, new Admission(), System::nanoTime);
     }
 
     AdminApi(
@@ -69,9 +72,11 @@ public final class AdminApi implements WebServer.Handler {
             Supplier<FleetConfig> fleet,
             Replicas replicas,
             Admission admission,
-            Stalls stalls) {
-        this.stalls = stalls;
+            LongSupplier nanoClock) {
         var shards = new Shards(List.copyOf(shardsInOrder));
+        this.fleet = fleet;
+        seen = new Seen(shards.all());
+        stalls = new Stalls(nanoClock, seen::forCall);
         switches = new StopSwitches(shards);
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board);
@@ -90,14 +95,21 @@ public final class AdminApi implements WebServer.Handler {
                 .flatMap(List::stream)
                 .toList();
         otherNodes = new OtherNodes(fleet.get(), fleet);
-        router = new Router(routes, () -> fleet.get().adminTokens(), admission);
+        router = new Router(routes, () -> fleet.get().adminTokens(), admission, seen::forCall);
     }
 
     @Override
     public void handle(WebRequest request) throws IOException {
         if (!otherNodes.prepare(request)) {
             router.handle(request);
+            // So that a stall which follows hides no write that was just answered.
+            stalls.tick();
         }
+    }
+
+    /** Serves more routes under the same tokens and headers, with limits of their own. */
+    public WebServer.Handler serve(List<Route> more) {
+        return new Router(more, () -> fleet.get().adminTokens(), new Admission(), seen::forCall)::handle;
     }
 
     /** Takes a broker's status, and never blocks. */

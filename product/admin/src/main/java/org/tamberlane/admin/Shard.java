@@ -2,9 +2,11 @@ package org.tamberlane.admin;
 
 import java.io.IOException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 
 /**
@@ -13,16 +15,14 @@ import org.tamberlane.books.command.Result;
  */
 public interface Shard {
     /** Returns once the command is committed. After an exception, it may or may not be. */
-    default Result submit(Command command) {
-        return submit(command, () -> {});
-    }
+    Result submit(Command command);
 
-    /**
-     * The same, for a command that must not outlive its reason.
-     *
-     * @param beforeLateSend throws if the command may no longer be sent. It runs when that has had to wait, as for a leader.
-     */
-    Result submit(Command command, Runnable beforeLateSend);
+    /** How far this replica's books have come, without waiting for them. Null in a format that has no fences. */
+    @Nullable
+    EditPosition position();
+
+    /** How many bytes of bulk edits the leader last said that this node may have uncommitted. It never waits. */
+    int bulkCredit();
 
     /** Holds a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
     HeldEdit hold(String campaignId);
@@ -47,8 +47,8 @@ public interface Shard {
         /** Throws if the edit must be refused for want of a majority, and never waits. */
         void checkMajority();
 
-        /** As {@link Shard#submit(Command, Runnable)}. */
-        Result submit(Command command, Runnable beforeLateSend);
+        /** As {@link Shard#submit}. */
+        Result submit(Command command);
 
         /** Ends the edit, and returns once it may be answered as done. */
         void finish();

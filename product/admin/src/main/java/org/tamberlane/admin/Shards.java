@@ -27,18 +27,22 @@ public record Shards(List<Shard> all) {
         return all.get(Terms.shardOf(campaignId, all.size()));
     }
 
-    public void catchUp() {
+    public void catchUp(Seen seen) {
+        onEach(shard -> catchUp(shard, seen));
+    }
+
+    public void catchUpOrRefuse(Seen seen) {
         onEach(shard -> {
-            shard.catchUp();
+            shard.catchUpOrRefuse();
+            seen.note(shard, shard.position());
             return shard;
         });
     }
 
-    public void catchUpOrRefuse() {
-        onEach(shard -> {
-            shard.catchUpOrRefuse();
-            return shard;
-        });
+    public static Shard catchUp(Shard shard, Seen seen) {
+        shard.catchUp();
+        seen.note(shard, shard.position());
+        return shard;
     }
 
     /** Calls all the shards at once. */
@@ -47,10 +51,8 @@ public record Shards(List<Shard> all) {
     }
 
     /** Asks about one campaign, as of now. */
-    public <T> T readLatest(String id, Function<Reports, T> query) {
-        Shard shard = of(id);
-        shard.catchUp();
-        return shard.read(books -> query.apply(books.reports()));
+    public <T> T readLatest(Seen seen, String id, Function<Reports, T> query) {
+        return catchUp(of(id), seen).read(books -> query.apply(books.reports()));
     }
 
     /** Asks the same of some campaigns. */

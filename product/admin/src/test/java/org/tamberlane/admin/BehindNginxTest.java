@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.cli.CampaignsCommand;
 import org.tamberlane.admin.cli.SpendCommand;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Router;
 import picocli.CommandLine;
 
 /** Downloads through a real nginx, which asks in HTTP/1.0, where a closed connection looks like the end. */
@@ -88,7 +87,7 @@ class BehindNginxTest extends ApiTest {
                 throw new UnavailableException("the disk failed");
             }
         });
-        api.serve("/large/", new Router(List.of(large), List::of)::handle);
+        api.serve("/large/", api.api.serve(List.of(large)));
         try (var nginx = new Nginx(dir, api.uri(""))) {
             assertThat(curl(nginx.url() + "/large/v1/campaigns")).isZero();
             assertThat(received()).hasSize((long) mib << 20);

@@ -3,12 +3,13 @@ package org.tamberlane.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.admin.http.Admission;
-import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.wire.Format;
 
 /** A request that nobody waits for any more, and what was confirmed since it was sent. */
@@ -59,10 +64,8 @@ class GivenUpEditsTest extends ApiTest {
 
     @ParameterizedTest
     @MethodSource("edits")
-    void oneThatIsReadOnlyAfterItsSenderLeftUndoesNoCut(Request request) throws IOException {
-        api.patch("a", CUT).expect(200);
-        shard.catchUp();
-        assertThat(sendHalfClosed(request)).isEqualTo(503);
+    void oneWhoseSenderLeftAFrozenNodeUndoesNoCut(Request request) throws IOException {
+        assertThat(giveUpAtAFrozenNode(request, 200, () -> elsewhere(CUT))).isEqualTo(503);
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
@@ -117,10 +120,7 @@ class GivenUpEditsTest extends ApiTest {
         api.patch("a", CUT).expect(200);
         shard.catchUp();
         var resume = new Request("PATCH /v1/campaigns/a", "application/json", "{\"status\": \"active\"}");
-        assertThat(giveUpAtTheFirstWrite(resume, () -> {
-                    passSeconds(2);
-                    api.patch("a", CUT).expect(200);
-                }))
+        assertThat(giveUpAtTheFirstWrite(resume, () -> api.patch("a", CUT).expect(200)))
                 .isEqualTo(503);
         assertThat(stored()).isEqualTo("5.00 paused");
     }
@@ -131,7 +131,7 @@ class GivenUpEditsTest extends ApiTest {
         shard.beforeSubmit = _ -> {
             shard.beforeSubmit = _ -> {};
             api.patch("a", CUT).expect(200);
-            passSeconds(5);
+            api.pass(Duration.ofSeconds(5));
         };
         try (Socket socket = send(request)) {
             assertThat(status(socket)).isEqualTo(200);
@@ -149,147 +149,125 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
-    void aStartThatIsReadOnlyAfterItsSenderLeftUndoesNoStop() throws IOException {
+    void aStartWhoseSenderLeftAFrozenNodeUndoesNoStop() throws IOException {
+        var start = new Request("PUT /v1/bidding", "application/json", "{\"enabled\": true}");
         api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
-        var awake = new CompletableFuture<Boolean>();
-        api.awake = awake;
-        try (Socket socket = send(new Request("PUT /v1/bidding", "application/json", "{\"enabled\": true}"))) {
-            socket.shutdownOutput();
-            awake.complete(true);
-            assertThat(status(socket)).isEqualTo(503);
-        }
+
+        assertThat(giveUpAtAFrozenNode(
+                        start,
+                        200,
+                        () -> api.commit(new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", true))))
+                .isEqualTo(503);
         assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");
-    }
-
-    @Test
-    void beforeFormat6AStartThatWaitedForALeaderUndoesNoStop() throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ORDERED_EDITS - 1);
-        shard = api.shards.getFirst();
-        shard.sendsLate = true;
-        api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
-
-        int status = giveUpAtTheFirstWrite(
-                new Request("PUT /v1/bidding", "application/json", "{\"enabled\": true}"),
-                () -> api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200));
-
-        shard.catchUp();
-        assertThat(shard.<Boolean>read(books -> books.reports().stops().everything()))
-                .isTrue();
-        assertThat(status).isEqualTo(503);
     }
 
     @ParameterizedTest
     @MethodSource("edits")
-    void oneThatUndoesNothingIsMadeThoughItsSenderHasShutItsHalf(Request request) throws IOException {
-        if (request.body().contains("advertiser")) {
-            passSeconds(121);
-            shard.catchUp();
-        }
+    void beforeFencesAWokenNodeLoosensNothingForASenderWhoLeft(Request request) throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
+        create();
+
+        assertThat(giveUpAtAFrozenNode(request, 200, () -> elsewhere(CUT))).isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneThatFollowsACutIsMadeThoughItsSenderHasShutItsHalf(Request request) throws IOException {
+        api.patch("a", CUT).expect(200);
+
         assertThat(sendHalfClosed(request)).isEqualTo(200);
-        assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("2");
+        assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void soIsOneThatAWokenNodeReadsIfNothingCameBetween(Request request) throws IOException {
+        assertThat(giveUpAtAFrozenNode(request, 200, () -> {})).isEqualTo(200);
+    }
+
+    @Test
+    void soIsOneAtANodeThatHasYetToHearOfTheCut() throws IOException {
+        shard.commit(edit(CUT));
+
+        assertThat(sendHalfClosed(patch("{\"daily_budget\": 900}"))).isEqualTo(200);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "PUT /v1/campaigns/a, application/json",
+        "PUT /v1/campaigns/b, application/json",
         "POST /v1/campaigns, application/x-ndjson",
         "PATCH /v1/campaigns, application/x-ndjson"
     })
-    void aCreationThatIsReadOnlyAfterItsSenderLeftUndoesNoLaterOne(String line, String type) throws IOException {
-        String firstTry = campaign("a").put("daily_budget", 900).toString();
+    void aCreationWhoseSenderLeftAFrozenNodeUndoesNoLaterOne(String line, String type) throws IOException {
+        var firstTry =
+                new Request(line, type, campaign("b").put("daily_budget", 900).toString());
+        var secondTry = new CampaignWrite(CampaignJson.read(campaign("b"), null), CampaignWrite.ABSENT);
 
-        assertThat(sendHalfClosed(new Request(line, type, firstTry))).isEqualTo(503);
-        assertThat(stored()).isEqualTo("100.00 active");
+        assertThat(giveUpAtAFrozenNode(
+                        firstTry, 200, () -> api.shardOf("b").commit(new EditCommand.Edit("dana", List.of(secondTry)))))
+                .isEqualTo(503);
+        assertThat(api.get("/v1/campaigns/b").text("daily_budget")).isEqualTo("100.00");
     }
 
     @Test
-    void aWholeCampaignThatRequiresAVersionIsNoCreation() throws IOException {
-        String body = campaign("a").put("daily_budget", 900).toString();
-
-        assertThat(sendHalfClosed(new Request("PUT /v1/campaigns/a", "application/json\r\nIf-Match: \"1\"", body)))
-                .isEqualTo(200);
-        assertThat(stored()).isEqualTo("900.00 active");
-    }
-
-    @Test
-    void soIsOneOfAnotherSettingOrOfOneThatWasSetLongAgo() throws IOException {
-        api.patch("a", CUT).expect(200);
-        assertThat(sendHalfClosed(patch("{\"bid_cpm\": 9}"))).isEqualTo(200);
-        assertThat(sendHalfClosed(patch("{\"pacing\": \"asap\", \"time_zone\": \"Asia/Tokyo\"}")))
-                .isEqualTo(200);
-        assertThat(sendHalfClosed(patch("{\"time_zone\": \"Europe/Paris\"}"))).isEqualTo(503);
-
-        passSeconds(119);
-        assertThat(sendHalfClosed(patch("{\"daily_budget\": 900}"))).isEqualTo(503);
-        passSeconds(2);
-        shard.catchUp();
-        assertThat(sendHalfClosed(patch("{\"daily_budget\": 900}"))).isEqualTo(200);
-    }
-
-    @Test
-    void soIsOneAtANodeThatHasYetToHearOfItsCampaign() throws IOException {
-        api.put(campaign("b")).expect(201);
-        assertThat(sendHalfClosed(new Request("PATCH /v1/campaigns/b", "application/json", "{\"bid_cpm\": 9}")))
-                .isEqualTo(200);
-    }
-
-    @Test
-    void aResumeThatIsReadOnlyAfterItsSenderLeftUndoesNoPauseThatChangedNothing() throws IOException {
-        api.patch("a", CUT).expect(200);
-        passSeconds(200);
-        api.patch("a", CUT).expect(200);
-
-        assertThat(sendHalfClosed(patch("{\"status\": \"active\"}"))).isEqualTo(503);
-    }
-
-    @Test
-    void aResumeThatWaitedForALeaderUndoesNoPauseThatChangedNothing() throws IOException {
+    void aResumeOnItsWayUndoesNoUnchangedRowOfAnImport() throws IOException {
         api.patch("a", CUT).expect(200);
         shard.catchUp();
-        shard.sendsLate = true;
 
         assertThat(giveUpAtTheFirstWrite(
                         patch("{\"status\": \"active\"}"),
-                        () -> api.patch("a", CUT).expect(200)))
+                        () -> api.bulk("PATCH", "", "id,status\na,paused").expect(200)))
                 .isEqualTo(503);
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     @Test
-    void aCutThatWaitedForALeaderIsMadeThoughItsSenderLeftLongAgo() throws IOException {
-        shard.sendsLate = true;
-
-        assertThat(giveUpAtTheFirstWrite(patch(CUT), () -> api.nanos.addAndGet(3_000_000_000L)))
+    void aCutIsMadeThoughItsSenderLeftLongAgo() throws IOException {
+        assertThat(giveUpAtTheFirstWrite(
+                        patch(CUT),
+                        () -> api.patch("a", "{\"daily_budget\": 900}").expect(200)))
                 .isEqualTo(200);
+        assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     @Test
-    void knownIssueAHalfClosedResumeOfARecentPauseIsRefused() throws IOException {
-        api.patch("a", CUT).expect(200);
-        int status = sendHalfClosed(patch("{\"status\": \"active\"}"));
-
-        expectToFail(() -> assertThat(status).isEqualTo(200));
-    }
-
-    @Test
-    void knownIssueAResumeOnItsWayUndoesAPauseThatChangedNothing() throws IOException {
-        api.patch("a", CUT).expect(200);
-        shard.catchUp();
-        giveUpAtTheFirstWrite(
-                patch("{\"status\": \"active\"}"), () -> api.patch("a", CUT).expect(200));
-        String stored = stored();
-
-        expectToFail(() -> assertThat(stored).isEqualTo("5.00 paused"));
-    }
-
-    @Test
-    void knownIssueACutDelaysARaiseByOneCommit() {
+    void aCutDelaysNoRaise() {
         api.patch("a", CUT).expect(200);
         shard.submitted.clear();
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
 
-        expectToFail(() -> assertThat(shard.submitted).hasSize(1));
+        assertThat(shard.submitted).hasSize(1);
+    }
+
+    private EditCommand.Edit edit(String patch) {
+        PackedCampaign stored =
+                shard.read(books -> books.reports().packedCampaign("a").orElseThrow());
+        return new EditCommand.Edit(
+                "dana",
+                List.of(new CampaignWrite(
+                        CampaignJson.patch(stored, Json.parseObject(patch)), CampaignWrite.ANY_VERSION)));
+    }
+
+    /** Through another node. */
+    private void elsewhere(String patch) {
+        shard.commit(edit(patch));
+    }
+
+    /** The node's replicas catch up before it reads the request. */
+    private int giveUpAtAFrozenNode(Request request, long frozenMillis, Runnable meanwhile) throws IOException {
+        api.api.stalls.tick();
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        try (Socket socket = send(request)) {
+            socket.shutdownOutput();
+            api.nanos.addAndGet(frozenMillis * 1_000_000);
+            meanwhile.run();
+            api.shards.forEach(Shard::catchUp);
+            awake.complete(true);
+            return status(socket);
+        }
     }
 
     private static Request patch(String body) {
@@ -319,19 +297,12 @@ class GivenUpEditsTest extends ApiTest {
         try (Socket socket = send(request)) {
             writing.join();
             socket.shutdownOutput();
+            api.pass(Duration.ofSeconds(1));
             meanwhile.run();
             awake.complete(true);
             return status(socket);
         } finally {
             awake.complete(true);
-        }
-    }
-
-    private void passSeconds(int seconds) {
-        shard.catchUp();
-        long fromMillis = shard.read(books -> books.state().timeline().ledgerMillis());
-        for (int i = 0; i < seconds; i++) {
-            shard.commit(new TimeCommand.Step(fromMillis + i * 1_000L, 1_000));
         }
     }
 

@@ -16,6 +16,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 
@@ -31,11 +32,12 @@ final class MemoryShard implements Shard {
     volatile Runnable beforeCatchUp = () -> {};
     volatile boolean hasMajority = true;
     volatile boolean hearsLeader = true;
-    volatile boolean sendsLate;
+    volatile int bulkCredit = 2 << 20;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
     volatile long failingWinRow = -1;
 
+    private volatile EditPosition position;
     private final int format;
     private final Books leader = new Books();
     private final Books replica = new Books();
@@ -47,13 +49,21 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         beforeSubmit.accept(command);
-        if (sendsLate) {
-            beforeLateSend.run();
-        }
+
         submitted.add(command);
         return commit(command);
+    }
+
+    @Override
+    public EditPosition position() {
+        return position;
+    }
+
+    @Override
+    public int bulkCredit() {
+        return bulkCredit;
     }
 
     @Override
@@ -68,8 +78,8 @@ final class MemoryShard implements Shard {
             }
 
             @Override
-            public Result submit(Command command, Runnable beforeLateSend) {
-                return MemoryShard.this.submit(command, beforeLateSend);
+            public Result submit(Command command) {
+                return MemoryShard.this.submit(command);
             }
 
             @Override
@@ -131,6 +141,7 @@ final class MemoryShard implements Shard {
         while (!unapplied.isEmpty()) {
             replica.apply(unapplied.remove(), wins::add);
         }
+        position = replica.state().editPosition();
     }
 
     @Override

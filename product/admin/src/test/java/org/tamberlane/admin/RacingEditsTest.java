@@ -30,7 +30,7 @@ class RacingEditsTest extends ApiTest {
 
         api.put(campaign("a").put("status", "paused")).expect(200);
 
-        assertThat(tries).hasValue(2);
+        assertThat(tries).hasValue(1);
         assertThat(stored("status")).isEqualTo("paused");
     }
 
@@ -41,7 +41,7 @@ class RacingEditsTest extends ApiTest {
         api.bulk("POST", CAREFULLY, campaign("a").put("status", "paused").toString())
                 .expect(200);
 
-        assertThat(tries).hasValue(2);
+        assertThat(tries).hasValue(1);
         assertThat(stored("status")).isEqualTo("paused");
     }
 

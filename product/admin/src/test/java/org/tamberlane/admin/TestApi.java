@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,6 @@ final class TestApi implements AutoCloseable {
     /** The node's own clock, which only a test moves. */
     final AtomicLong nanos = new AtomicLong();
 
-    final Stalls stalls = new Stalls(nanos::get);
     volatile List<String> reachable = List.of();
 
     /** While it is not complete, the node hangs. */
@@ -125,7 +125,7 @@ final class TestApi implements AutoCloseable {
                 () -> fleet,
                 new Replicas(() -> self, () -> reachable, () -> List.of("ledger", "")),
                 admission,
-                stalls);
+                nanos::get);
         setWallTime(START);
         shards.forEach(Shard::catchUp);
         server.mount("/", request -> {
@@ -173,6 +173,14 @@ final class TestApi implements AutoCloseable {
         socket.getOutputStream()
                 .write((head + "\r\nAuthorization: Bearer " + token(role) + "\r\n\r\n").getBytes(UTF_8));
         return socket;
+    }
+
+    /** Time in which the node is awake. */
+    void pass(Duration time) {
+        for (long left = time.toMillis(); left > 0; left -= Stalls.TICK_MILLIS) {
+            nanos.addAndGet(Duration.ofMillis(Stalls.TICK_MILLIS).toNanos());
+            api.stalls.tick();
+        }
     }
 
     MemoryShard shardOf(String id) {

@@ -12,7 +12,6 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditCommand.Switch;
-import org.tamberlane.books.command.Freshness;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
@@ -30,16 +29,16 @@ class OrderedEditsTest {
             .withKey(7);
 
     @Test
-    void aLateEditChangesNothingAndKeepsItsKeyForAFreshOne() {
-        var story = new Story(10);
+    void inFormat6ALateEditChangesNothingAndKeepsItsKeyForAFreshOne() {
+        var story = new Story(10, Format.ORDERED_EDITS);
         story.apply(new TimeCommand.Step(0, 1_000));
 
-        assertThat(story.apply(RAISE.with(new Freshness(999)))).isEqualTo(new Result.Late(1_000));
+        assertThat(story.apply(raiseUntil(999))).isEqualTo(new Result.Late(1_000));
         assertThat(dailyDollars(story)).isEqualTo(10);
 
-        story.apply(RAISE.with(new Freshness(1_000)));
+        story.apply(raiseUntil(1_000));
         assertThat(dailyDollars(story)).isEqualTo(900);
-        assertThat(story.apply(RAISE.with(new Freshness(999)))).isInstanceOf(Result.Edited.class);
+        assertThat(story.apply(raiseUntil(999))).isInstanceOf(Result.Edited.class);
     }
 
     @Test
@@ -62,7 +61,7 @@ class OrderedEditsTest {
         var story = new Story(10, Format.ORDERED_EDITS - 1);
         story.apply(new TimeCommand.Step(0, 1_000));
 
-        story.apply(RAISE.with(new Freshness(999)));
+        story.apply(raiseUntil(999));
 
         assertThat(dailyDollars(story)).isEqualTo(900);
     }
@@ -98,6 +97,10 @@ class OrderedEditsTest {
 
         assertThat(List.of(stopped, started))
                 .allMatch(shard -> shard.books.reports().stops().everything());
+    }
+
+    private static EditCommand.Edit raiseUntil(long ledgerMillis) {
+        return new EditCommand.Edit(RAISE.actor(), RAISE.writes(), RAISE.zones(), RAISE.key(), null, ledgerMillis);
     }
 
     private static long dailyDollars(Story story) {

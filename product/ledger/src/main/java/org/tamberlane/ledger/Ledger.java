@@ -15,7 +15,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.AdminApi;
 import org.tamberlane.admin.fleet.Replicas;
-import org.tamberlane.admin.http.Router;
 import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
@@ -125,8 +124,7 @@ public final class Ledger implements Service {
         node.links().listen(self.listenOn(self.linkPort()), self.name(), StatusFrame.divert(admin::hear, inbound));
         node.http().mount("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
-        node.http()
-                .mount(LedgerRoutes.PATH, new Router(routes, () -> node.fleet().adminTokens())::handle);
+        node.http().mount(LedgerRoutes.PATH, admin.serve(routes));
         AdminWarmUp.run(admin, node.fleet().adminTokens());
     }
 

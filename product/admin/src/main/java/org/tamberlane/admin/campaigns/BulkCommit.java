@@ -2,49 +2,62 @@ package org.tamberlane.admin.campaigns;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.tamberlane.admin.Position;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Lane;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.file.Row;
 
 /**
- * Commits a checked bulk edit, recalls first. Batches are small and few at a time, because the renewals that keep
+ * Commits a checked bulk edit, recalls first. Its batches keep within the leaders' credit, because the renewals that keep
  * bidders bidding go through the same log.
  */
 final class BulkCommit {
-    private static final int BATCH_BYTES = 512 << 10;
     private static final int BATCH_ROWS = 1_000;
+
+    /** An unchanged row takes about a byte in the log. */
+    private static final int REAFFIRMED_ROWS = 10_000;
 
     /** A new price is small in the log, but copies its whole campaign, here and in the books. */
     private static final int BATCH_COPIED_BYTES = 2 << 20;
 
     private static final int IN_FLIGHT_COPIED_BYTES = 24 << 20;
-
-    /** So that the next batches are on their way while one is applied. */
-    private static final int BATCHES_IN_A_WINDOW = 4;
+    private static final int MOST_IN_FLIGHT = 12;
 
     private final Shards shards;
+    private final Map<Shard, BulkGate> gates;
     private final Writer writer;
     private final IntConsumer onProgress;
     private final Tally tally = new Tally();
-    private final CommitWindow window = new CommitWindow();
-    private final ByteWindow byteWindow = new ByteWindow();
     private volatile boolean isFirstRound = true;
+    private volatile boolean wasFenced;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(Shards shards, Writer writer, IntConsumer onProgress) {
+    BulkCommit(Shards shards, Map<Shard, BulkGate> gates, Writer writer, IntConsumer onProgress) {
         this.shards = shards;
+        this.gates = gates;
         this.writer = writer;
         this.onProgress = onProgress;
     }
@@ -53,124 +66,215 @@ final class BulkCommit {
         return tally;
     }
 
-    /** Returns the rows that were not stored because another write came between. */
+    /** Returns the rows that were not stored because another write came between. Call it just after they were checked. */
     List<Row> commit(List<Planned> plan) {
-        List<Planned> recalls = new ArrayList<>();
-        List<Planned> others = new ArrayList<>();
-        for (Planned planned : plan) {
-            switch (planned.kind()) {
-                case RECALL -> recalls.add(planned);
-                case UPDATE, CREATE -> others.add(planned);
-                case NONE -> tally.add(Change.Kind.NONE);
-            }
-        }
-        List<Row> overtaken = commitInBatches(recalls);
-        overtaken.addAll(commitInBatches(others));
-        isFirstRound = false;
-        return overtaken;
-    }
-
-    private List<Row> commitInBatches(List<Planned> rows) {
         List<Row> overtaken = new ArrayList<>();
-        SequencedMap<Shard, Queue<Planned>> waiting = new LinkedHashMap<>();
-        rows.forEach(row -> waiting.computeIfAbsent(shards.of(row.after().id()), _ -> new ArrayDeque<>())
-                .add(row));
-        Queue<Sent> inFlight = new ArrayDeque<>();
-        // Closing it waits for the batches in flight, so that after a failure the tally is final.
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            while (!waiting.isEmpty()) {
-                Batch batch = takeBatch(waiting);
-                while (!inFlight.isEmpty() && !hasRoomFor(batch, inFlight)) {
-                    overtaken.addAll(awaitFirst(inFlight));
-                }
-                long flightBytes = bytesOf(inFlight) + batch.bytes;
-                inFlight.add(new Sent(
-                        batch.bytes, CompletableFuture.supplyAsync(() -> commitBatch(batch, flightBytes), threads)));
+        try (var flight = new Flight(overtaken)) {
+            if (isFirstRound && isRepeatable(plan)) {
+                byShard(plan)
+                        .forEach((shard, rows) ->
+                                flight.add(MOST_IN_FLIGHT, () -> commitBatch(shard, List.copyOf(rows), keyOf(rows))));
+            } else {
+                commitByKind(plan, flight);
             }
-            while (!inFlight.isEmpty()) {
-                overtaken.addAll(awaitFirst(inFlight));
-            }
+            flight.awaitAll();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+        isFirstRound = false;
+        // A named fence is judged again with the rows, which names those at fault.
+        if (wasFenced && !writer.fence().isNamed()) {
+            writer.fence().moveOn();
+        }
+        wasFenced = false;
         return overtaken;
     }
 
-    private boolean hasRoomFor(Batch batch, Queue<Sent> inFlight) {
-        return inFlight.size() < Math.min(window.batches(), batch.mostInFlight())
-                && bytesOf(inFlight) + batch.bytes <= byteWindow.bytes();
+    /**
+     * A small file under a key is one command for each shard, whatever the books hold, so that it counts once at whichever
+     * nodes it reaches. It is as urgent as a single edit, and waits for no credit.
+     */
+    private boolean isRepeatable(List<Planned> plan) {
+        return EditKeys.given(writer.call()).isPresent()
+                && writer.call().declaredBytes().orElse(Long.MAX_VALUE) <= Lane.SMALL_BYTES
+                && plan.stream().mapToLong(Planned::bytes).sum() <= 4 * Lane.SMALL_BYTES
+                && plan.stream().mapToLong(Planned::copiedBytes).sum() <= IN_FLIGHT_COPIED_BYTES;
     }
 
-    private static long bytesOf(Queue<Sent> inFlight) {
-        return inFlight.stream().mapToLong(Sent::bytes).sum();
+    private long keyOf(Collection<Planned> rows) {
+        return EditKeys.ofRows(
+                writer.call(),
+                rows.stream().map(planned -> planned.row().json()).toList());
     }
 
-    private List<Row> awaitFirst(Queue<Sent> inFlight) {
-        List<Row> overtaken = inFlight.remove().overtaken.join();
-        onProgress.accept(tally.rows());
-        return overtaken;
+    private void commitByKind(List<Planned> plan, Flight flight) {
+        List<Planned> recalls = new ArrayList<>();
+        List<Planned> others = new ArrayList<>();
+        List<Planned> unchanged = new ArrayList<>();
+        for (Planned planned : plan) {
+            (switch (planned.kind()) {
+                        case RECALL -> recalls;
+                        case UPDATE, CREATE -> others;
+                        case NONE -> isFirstRound || !writer.fence().isEnforced() ? unchanged : others;
+                    })
+                    .add(planned);
+        }
+        reaffirm(unchanged, flight);
+        send(recalls, flight);
+        if (!recalls.isEmpty()) {
+            flight.awaitAll();
+        }
+        send(others, flight);
     }
 
-    private List<Row> commitBatch(Batch batch, long flightBytes) {
-        List<Change> changes = batch.rows.stream().map(Planned::takeChange).toList();
-        long startNanos = System.nanoTime();
-        List<WriteOutcome> outcomes =
-                writer.commit(batch.shard, batch.shard::submit, changes, EditKeys.fresh(), !isFirstRound);
-        long tookNanos = System.nanoTime() - startNanos;
-        window.committedIn(tookNanos);
-        byteWindow.committedIn(tookNanos, flightBytes);
+    /** An unchanged row sets its parts too, so a late write must not loosen them. */
+    private void reaffirm(List<Planned> unchanged, Flight flight) {
+        if (!writer.fence().isEnforced()) {
+            unchanged.forEach(_ -> tally.add(Change.Kind.NONE));
+            return;
+        }
+        // No edit of this call's has been noted yet, so the rows were read at this position or later.
+        Position read = writer.call().seen().position();
+        byShard(unchanged).forEach((shard, rows) -> {
+            EditPosition seen = Objects.requireNonNull(writer.call().seen().partOf(read, shard));
+            rows.stream()
+                    .collect(Collectors.groupingBy(Planned::named))
+                    .forEach((parts, alike) -> alike.stream()
+                            .gather(Gatherers.windowFixed(REAFFIRMED_ROWS))
+                            .forEach(some -> flight.add(MOST_IN_FLIGHT, () -> reaffirm(shard, seen, parts, some))));
+        });
+    }
+
+    private List<Row> reaffirm(Shard shard, EditPosition seen, Set<Merge.Part> parts, List<Planned> rows) {
+        List<Integer> numbers = new ArrayList<>();
+        Shards.readEach(
+                shard,
+                rows.iterator(),
+                (books, row) -> numbers.add(Objects.requireNonNull(
+                                books.state().campaignsById().get(row.after().id()))
+                        .number()));
+        return count(rows, writer.outcomes(shard, shard.submit(new EditCommand.Reaffirm(seen, parts, numbers))));
+    }
+
+    /** The shards take turns. */
+    private void send(List<Planned> rows, Flight flight) {
+        SequencedMap<Shard, Queue<Planned>> waiting = byShard(rows);
+        while (!waiting.isEmpty()) {
+            Map.Entry<Shard, Queue<Planned>> next = waiting.pollFirstEntry();
+            Shard shard = next.getKey();
+            BulkGate gate = Objects.requireNonNull(gates.get(shard));
+            var batch = new Batch(next.getValue(), gate.batchBytes());
+            if (!next.getValue().isEmpty()) {
+                waiting.putLast(shard, next.getValue());
+            }
+            flight.awaitFewerThan(batch.mostInFlight());
+            gate.enter(batch.bytes);
+            flight.add(batch.mostInFlight(), () -> {
+                try {
+                    if (writer.fence().hasCallerLeft()) {
+                        throw new UnavailableException(
+                                "the caller has closed its connection, so the edit was given up");
+                    }
+                    return commitBatch(shard, batch.rows, EditKeys.fresh());
+                } finally {
+                    gate.leave(batch.bytes);
+                }
+            });
+        }
+    }
+
+    private SequencedMap<Shard, Queue<Planned>> byShard(List<Planned> rows) {
+        return rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> shards.of(row.after().id()),
+                        LinkedHashMap::new,
+                        Collectors.toCollection(ArrayDeque::new)));
+    }
+
+    private List<Row> commitBatch(Shard shard, List<Planned> rows, long key) {
+        List<Change> changes = rows.stream().map(Planned::takeChange).toList();
+        return count(rows, writer.commit(shard, shard::submit, changes, key, !isFirstRound));
+    }
+
+    /** Returns those that were not stored. */
+    private List<Row> count(List<Planned> rows, List<WriteOutcome> outcomes) {
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i).stored()) {
                 tally.add(outcomes.get(i));
             } else {
-                overtaken.add(batch.rows.get(i).row());
+                overtaken.add(rows.get(i).row());
+            }
+            if (outcomes.get(i).kind() == WriteOutcome.Kind.FENCED) {
+                wasFenced = true;
             }
         }
         return overtaken;
     }
 
-    /** The shards take turns. */
-    private Batch takeBatch(SequencedMap<Shard, Queue<Planned>> waiting) {
-        Map.Entry<Shard, Queue<Planned>> next = waiting.pollFirstEntry();
-        Queue<Planned> rows = next.getValue();
-        long mostBytes = Math.min(BATCH_BYTES, byteWindow.bytes() / BATCHES_IN_A_WINDOW);
-        var batch = new Batch(next.getKey());
-        do {
-            batch.add(rows.remove());
-        } while (!rows.isEmpty() && batch.hasRoomFor(rows.element(), mostBytes));
-        if (!rows.isEmpty()) {
-            waiting.putLast(next.getKey(), rows);
+    /** The commands that are under way, each of which gives the rows that it did not store. */
+    private final class Flight implements AutoCloseable {
+        private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        private final Queue<CompletableFuture<List<Row>>> sent = new ArrayDeque<>();
+        private final List<Row> overtaken;
+
+        Flight(List<Row> overtaken) {
+            this.overtaken = overtaken;
         }
-        return batch;
+
+        void add(long most, Supplier<List<Row>> commit) {
+            while (sent.size() >= most) {
+                awaitFirst();
+            }
+            sent.add(CompletableFuture.supplyAsync(commit, threads));
+        }
+
+        /** Also takes those that have ended, so that a failure ends the edit at once. */
+        void awaitFewerThan(long most) {
+            while (sent.size() >= most || (!sent.isEmpty() && sent.element().isDone())) {
+                awaitFirst();
+            }
+        }
+
+        void awaitAll() {
+            awaitFewerThan(1);
+        }
+
+        /** Waits for all, so that after a failure the tally is final. */
+        @Override
+        public void close() {
+            threads.close();
+        }
+
+        private void awaitFirst() {
+            overtaken.addAll(sent.remove().join());
+            onProgress.accept(tally.rows());
+        }
     }
 
-    private record Sent(int bytes, CompletableFuture<List<Row>> overtaken) {}
-
     private static final class Batch {
-        private final Shard shard;
         private final List<Planned> rows = new ArrayList<>();
         private int bytes;
         private long copiedBytes;
 
-        Batch(Shard shard) {
-            this.shard = shard;
-        }
-
-        boolean hasRoomFor(Planned row, long mostBytes) {
-            return rows.size() < BATCH_ROWS
-                    && bytes + row.bytes() <= mostBytes
-                    && copiedBytes + row.copiedBytes() <= BATCH_COPIED_BYTES;
+        /** Takes at least one row. */
+        Batch(Queue<Planned> waiting, int mostBytes) {
+            do {
+                Planned row = waiting.remove();
+                rows.add(row);
+                bytes += row.bytes();
+                copiedBytes += row.copiedBytes();
+            } while (!waiting.isEmpty() && hasRoomFor(waiting.element(), mostBytes));
         }
 
         long mostInFlight() {
-            return Math.ceilDiv(IN_FLIGHT_COPIED_BYTES, Math.max(1, copiedBytes));
+            return Math.min(MOST_IN_FLIGHT, Math.ceilDiv(IN_FLIGHT_COPIED_BYTES, Math.max(1, copiedBytes)));
         }
 
-        void add(Planned row) {
-            rows.add(row);
-            bytes += row.bytes();
-            copiedBytes += row.copiedBytes();
+        private boolean hasRoomFor(Planned row, int mostBytes) {
+            return rows.size() < BATCH_ROWS
+                    && bytes + row.bytes() <= mostBytes
+                    && copiedBytes + row.copiedBytes() <= BATCH_COPIED_BYTES;
         }
     }
 }

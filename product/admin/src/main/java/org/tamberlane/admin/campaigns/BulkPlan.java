@@ -38,7 +38,12 @@ import org.tamberlane.campaign.json.Json;
  * @param allowsVersion as for {@link Edit}, for every row
  * @param takeHeap is told of the plan's size as it grows, and may wait or refuse
  */
-record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVersion, LongConsumer takeHeap) {
+record BulkPlan(
+        Shards shards,
+        Writer writer,
+        Edit.Mode mode,
+        @Nullable LongPredicate allowsVersion,
+        LongConsumer takeHeap) {
     private static final int MAX_LISTED_FAULTS = 1_000;
 
     /** How much text one thread keeps parsed, to look its campaigns up together. */
@@ -80,7 +85,7 @@ record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVer
 
     /** Throws a problem that names the rows at fault, if any is. */
     List<Planned> check(List<Row> rows, String consequence) {
-        shards.catchUpOrRefuse();
+        shards.catchUpOrRefuse(writer.call().seen());
         List<Planned> planned = new ArrayList<>();
         var faults = new Faults();
         Map<String, Integer> rowById = new HashMap<>();
@@ -166,6 +171,7 @@ record BulkPlan(Shards shards, Edit.Mode mode, @Nullable LongPredicate allowsVer
         Change change = isHuge(before) && !isHuge(row)
                 ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before))
                 : edit.against(before);
+        writer.requireUnfenced(shards.of(change.after().id()), change);
         long extraBytes = change.copiedBytes() - row.bytes();
         if (extraBytes <= 0 || keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
             return new Planned(row, change, null);

@@ -6,19 +6,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Sender;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.command.CampaignWrite;
@@ -35,10 +38,12 @@ public final class BulkRoutes {
 
     private final Shards shards;
     private final Stalls stalls;
+    private final Map<Shard, BulkGate> gates;
 
     public BulkRoutes(Shards shards, Stalls stalls) {
         this.stalls = stalls;
         this.shards = shards;
+        gates = shards.all().stream().collect(Collectors.toMap(shard -> shard, BulkGate::new));
     }
 
     public List<Route> routes() {
@@ -61,14 +66,14 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(new Sender(call, stalls), call.query().flag("refuse_steep_raises"));
+        var writer = new Writer(call, new Fence(call, stalls), call.query().flag("refuse_steep_raises"));
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         // Before the file is read, so that a refusal is quick.
-        shards.catchUpOrRefuse();
+        shards.catchUpOrRefuse(call.seen());
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
         call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-        write(call, body, new BulkPlan(shards, mode, allowsVersion, call.ticket()::take), writer);
+        write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), writer);
     }
 
     /** A file has no version of its own, so the only condition is that each row creates. */
@@ -117,7 +122,7 @@ public final class BulkRoutes {
     }
 
     private ObjectNode commit(Call call, BulkPlan planner, Writer writer, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(shards, writer, onProgress);
+        var commit = new BulkCommit(shards, gates, writer, onProgress);
         try {
             List<Row> overtaken = commit.commit(plan);
             long start = System.nanoTime();
@@ -150,7 +155,7 @@ public final class BulkRoutes {
         };
     }
 
-    /** Lines of progress. If the client goes away, it is the {@link Writer} that ends the edit. */
+    /** Lines of progress. If the client goes away, it is the {@link BulkCommit} that ends the edit. */
     private record Progress(OutputStream out, int rows) implements IntConsumer {
         @Override
         public void accept(int rowsDone) {

@@ -8,14 +8,15 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Sender;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.command.CampaignWrite;
@@ -44,27 +45,29 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
     }
 
     private void get(Call call) throws IOException {
-        PackedCampaign campaign = shards.readLatest(call.id(), reports -> reports.packedCampaign(call.id()))
+        PackedCampaign campaign = shards.readLatest(
+                        call.seen(), call.id(), reports -> reports.packedCampaign(call.id()))
                 .orElseThrow(() -> Problem.noCampaign(call.id()));
         send(call, 200, call.unpack(campaign));
     }
 
     private void write(Call call, Edit.Mode mode) throws IOException {
+        var writer = new Writer(call, new Fence(call, stalls), false);
+        Shard shard = shards.of(call.id());
         if (call.query().flag("dry_run")) {
             var plan = planner(call, mode, call.json());
-            PackedCampaign stored = shards.readLatest(call.id(), reports -> reports.packedCampaign(call.id()))
+            PackedCampaign stored = shards.readLatest(
+                            call.seen(), call.id(), reports -> reports.packedCampaign(call.id()))
                     .orElse(null);
-            Tally.sendDryRun(List.of(plan.apply(stored)), call.reply());
+            Tally.sendDryRun(List.of(writer.requireUnfenced(shard, plan.apply(stored))), call.reply());
             return;
         }
         Editor.Written written;
-        try (var editor = new Editor(shards.of(call.id()), call.id(), new Writer(new Sender(call, stalls), false))) {
+        try (var editor = new Editor(shard, call.id(), writer)) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
             written = editor.write(
-                    EditKeys.of(call, json, shards.of(call.id())),
-                    EditKeys.given(call).isPresent(),
-                    plan);
+                    EditKeys.of(call, json, shard), EditKeys.given(call).isPresent(), plan);
         }
         call.ticket().whileWaiting(() -> {});
         if (call.ticket().lane() == Lane.LARGE_EDIT) {
@@ -133,7 +136,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
                 ? call.query().integer("limit", Integer.MAX_VALUE, Integer.MAX_VALUE)
                 : call.query().integer("limit", DEFAULT_PAGE, MAX_PAGE);
         boolean flagged = call.query().flag("flagged");
-        shards.catchUp();
+        shards.catchUp(call.seen());
         Stream<PackedCampaign> campaigns = shards.scan(
                         call.query().text("after").orElse(""),
                         (reports, id) -> reports.packedCampaign(id).orElseThrow())

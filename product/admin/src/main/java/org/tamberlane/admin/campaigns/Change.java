@@ -1,7 +1,6 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -9,30 +8,32 @@ import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
-import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Json;
 
 /**
  * A valid edit, not yet committed.
  *
+ * @param named the parts that its request sets
  * @param pinned the parts that must stay as in {@code before} until it is
- * @param mayCreate its request may have been sent to create the campaign
  */
 record Change(
         @Nullable PackedCampaign before,
         PackedCampaign after,
         CampaignWrite write,
-        Set<Merge.Part> pinned,
-        boolean mayCreate) {
+        Set<Merge.Part> named,
+        Set<Merge.Part> pinned) {
     static final long OUTLINES_BYTES = 800;
 
-    Change(@Nullable PackedCampaign before, PackedCampaign after, CampaignWrite write, boolean mayCreate) {
-        this(before, after, write, Set.of(), mayCreate);
+    private static final int LOGGED_OUTLINE_BYTES = 100;
+
+    /** One that sets these parts to the values that they have, which the books must still mark. */
+    static Change none(PackedCampaign stored, Set<Merge.Part> named) {
+        return new Change(stored, stored, new CampaignWrite(stored, stored.version()), named, named);
     }
 
     Change pinning(Set<Merge.Part> parts) {
-        return new Change(before, after, write, parts, mayCreate);
+        return new Change(before, after, write, named, parts);
     }
 
     /** In the order in which a bulk edit commits them. */
@@ -54,60 +55,30 @@ record Change(
         return Limits.of(after).recalls(Limits.of(before)) ? Kind.RECALL : Kind.UPDATE;
     }
 
-    /** Whether it only creates, or only tightens {@link Limits}. */
-    boolean isHarmless() {
-        return before == null || (Limits.of(after).looserThan(Limits.of(before)).isEmpty() && keepsTheRest(before));
+    boolean loosensAnyOf(Set<Merge.Part> parts) {
+        return before != null
+                && !parts.isEmpty()
+                && !Merge.loosened(parts, before, after).isEmpty();
     }
 
-    /** The parts of the stored campaign that it alters. */
-    Set<Merge.Part> parts() {
-        Set<Merge.Part> parts = EnumSet.noneOf(Merge.Part.class);
-        if (before != null) {
-            parts.addAll(Limits.of(after).otherThan(Limits.of(before)));
-            if (!keepsTheRest(before)) {
-                parts.add(Merge.Part.REST);
-            }
-        }
-        return parts;
-    }
-
-    private boolean keepsTheRest(PackedCampaign stored) {
-        Campaign wanted = after.outline();
-        Campaign limited = stored.outline()
-                .withStatus(wanted.status())
-                .withDailyBudget(wanted.dailyBudget())
-                .withTotalBudget(wanted.totalBudget())
-                .withOffer(stored.outline().offer().withBidCpm(wanted.offer().bidCpm()));
-        return stored.withOutline(limited).sameSettings(after);
-    }
-
-    /** How it treats the writes that come between its plan and its commit. */
-    enum Manner {
-        /** It loosens nothing that they set. A whole campaign replaces none of them. */
-        YIELDS,
-        /** For a harmless one: it loosens nothing that they set, and a whole campaign sets only what it tightens. */
-        TIGHTENS,
-        OVERRIDES
-    }
-
-    CampaignWrite write(Manner manner, boolean refusesSteep) {
+    /** @param yields as for a {@link Guard} */
+    CampaignWrite guarded(boolean refusesSteep, boolean yields) {
         if (before == null) {
             return write;
         }
-        Limits seen = Limits.of(before);
-        CampaignWrite made = write.basedOnVersion() != CampaignWrite.ANY_VERSION
-                ? write
-                : switch (manner) {
-                    case YIELDS -> new CampaignWrite(after, before.version());
-                    case TIGHTENS -> Merge.write(Limits.of(after).otherThan(seen), before, after);
-                    case OVERRIDES -> write;
-                };
-        return made.with(new Guard(seen, pinned, manner != Manner.OVERRIDES, refusesSteep));
+        CampaignWrite made = write;
+        if (kind() == Kind.NONE) {
+            made = Merge.write(named, before, before);
+        } else if (yields && write.basedOnVersion() == CampaignWrite.ANY_VERSION) {
+            made = new CampaignWrite(after, before.version());
+        }
+        return made.with(new Guard(Limits.of(before), named, pinned, refusesSteep, yields));
     }
 
     /** Nearly its size in the log. */
     int bytes() {
-        return write.campaign().offer().length;
+        boolean isOutline = kind() == Kind.NONE && !named.contains(Merge.Part.REST);
+        return isOutline ? LOGGED_OUTLINE_BYTES : write.campaign().offer().length;
     }
 
     Usage growth() {

@@ -41,7 +41,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
     Change against(@Nullable PackedCampaign stored) {
         PackedCampaign wanted = wanted(stored);
         if (stored != null && wanted.sameSettings(stored)) {
-            return new Change(stored, stored, new CampaignWrite(stored, stored.version()), false);
+            return Change.none(stored, named());
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
@@ -57,21 +57,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, write(stored, wanted), mayCreate());
+        return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
     }
 
-    /** Every creation names the advertiser, which no other edit needs to. */
-    private boolean mayCreate() {
-        return json.hasNonNull("advertiser") && (allowsVersion == null || allowsVersion.test(CampaignWrite.ABSENT));
-    }
-
-    /** Only an edit that names a version minds what else was written meanwhile. */
-    private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted) {
-        if (stored == null || allowsVersion != null || json.hasNonNull("version")) {
-            return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
-        }
+    private Set<Merge.Part> named() {
         if (mode == Mode.REPLACE) {
-            return new CampaignWrite(wanted, CampaignWrite.ANY_VERSION);
+            return Merge.Part.ALL;
         }
         Set<Merge.Part> parts = EnumSet.noneOf(Merge.Part.class);
         json.fieldNames().forEachRemaining(field -> {
@@ -79,7 +70,17 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
                 parts.add(Merge.Part.ofField(field));
             }
         });
-        return Merge.write(parts, stored, wanted);
+        return parts;
+    }
+
+    /** Only an edit that names a version minds what else was written meanwhile. */
+    private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted) {
+        if (stored == null || allowsVersion != null || json.hasNonNull("version")) {
+            return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
+        }
+        return mode == Mode.REPLACE
+                ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
+                : Merge.write(named(), stored, wanted);
     }
 
     private PackedCampaign wanted(@Nullable PackedCampaign stored) {
@@ -102,7 +103,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
         String detail = version == CampaignWrite.ABSENT
                 ? "version cannot match, as the campaign does not exist"
                 : "version is stale: the campaign is now at version " + version + "; read it again and redo the edit";
-        Problem problem = new Problem(Status.STALE, detail).about("version").with("current_version", version);
+        return withCurrent(new Problem(Status.STALE, detail).about("version"), stored);
+    }
+
+    /** Adds what every 412 says of the stored campaign. */
+    static Problem withCurrent(Problem problem, @Nullable PackedCampaign stored) {
+        problem.with("current_version", stored == null ? CampaignWrite.ABSENT : stored.version());
         return stored == null
                 ? problem
                 : problem.with(

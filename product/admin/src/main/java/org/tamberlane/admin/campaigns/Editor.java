@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
-import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -72,7 +72,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
     Written write(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
         Written written;
         try {
-            written = attempt(key, repeatable, plan);
+            written = attempt(key, plan);
         } catch (Problem | InvalidFieldException refusal) {
             if (!repeatable || Problem.of(refusal).status() == Problem.Status.UNAVAILABLE) {
                 throw refusal;
@@ -89,20 +89,12 @@ final class Editor implements Call.Arrival, AutoCloseable {
         return written;
     }
 
-    private Written attempt(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
+    private Written attempt(long key, Function<@Nullable PackedCampaign, Change> plan) {
         Change change = planQuickly(plan);
-        if (change == null && shard.hearsLeader() && !writer.sender().isSurelyWaiting()) {
-            // A read through the log would count as a recent edit, and stand in this one's way.
-            shard.catchUp();
-            change = planQuickly(plan);
-        }
         boolean overtaken = false;
         for (long start = System.nanoTime(); ; checkPatience(start)) {
             if (change == null) {
                 change = plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
-            }
-            if (change.kind() == Change.Kind.NONE) {
-                return unchanged(change, key, repeatable);
             }
             requireRoom(shard, change.growth());
             WriteOutcome outcome = writer.commit(shard, held()::submit, List.of(change), key, overtaken)
@@ -110,7 +102,12 @@ final class Editor implements Call.Arrival, AutoCloseable {
             if (outcome.stored()) {
                 return written(change, outcome);
             }
-            if (outcome.kind() == WriteOutcome.Kind.FULL) {
+            if (outcome.kind() == WriteOutcome.Kind.FENCED) {
+                if (writer.fence().isNamed()) {
+                    throw Edit.withCurrent(Fence.refusal(), outcome.campaign());
+                }
+                writer.fence().moveOn();
+            } else if (outcome.kind() == WriteOutcome.Kind.FULL) {
                 // So that the next attempt can say which limit was met.
                 shard.catchUp();
             }
@@ -131,12 +128,6 @@ final class Editor implements Call.Arrival, AutoCloseable {
         }
     }
 
-    /** The books must learn the key although nothing changes, or a repeat would undo what comes next. */
-    private Written unchanged(Change change, long key, boolean repeatable) {
-        boolean created = repeatable && ask(CampaignWrite.read(id), key).kind() == WriteOutcome.Kind.CREATED;
-        return new Written(change.after(), created);
-    }
-
     private static Written written(Change change, WriteOutcome outcome) {
         PackedCampaign planned =
                 change.after().withOutline(change.after().outline().withVersion(outcome.version()));
@@ -146,16 +137,15 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     /** For a write that changes nothing. */
     private WriteOutcome ask(CampaignWrite write, long key) {
-        Result result = held().submit(new EditCommand.Edit(writer.actor(), List.of(write)).withKey(key), () -> {});
-        return ((Result.Edited) result).outcomes().getFirst();
+        var edit = new EditCommand.Edit(writer.call().actor(), List.of(write)).withKey(key);
+        return writer.outcomes(shard, held().submit(edit)).getFirst();
     }
 
-    /** Null for a refusal, or an edit that seems to change nothing: those must rest on the latest state. */
+    /** Null for a refusal, which must rest on the latest state. */
     private @Nullable Change planQuickly(Function<@Nullable PackedCampaign, Change> plan) {
         try {
-            Change change = plan.apply(
+            return plan.apply(
                     shard.read(books -> books.reports().packedCampaign(id)).orElse(null));
-            return change.kind() == Change.Kind.NONE ? null : change;
         } catch (Problem | InvalidFieldException e) {
             return null;
         }

@@ -1,6 +1,5 @@
 package org.tamberlane.admin.campaigns;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.PackedCampaign;
-import org.tamberlane.campaign.json.Json;
 
 /** A patch's conditions on single fields. Unlike a version, they don't mind writes to the others. */
 record Expected(Campaign.@Nullable Status status, @Nullable Money dailyBudget) {
@@ -42,14 +40,8 @@ record Expected(Campaign.@Nullable Status status, @Nullable Money dailyBudget) {
 
     private static void require(boolean holds, String parameter, PackedCampaign stored) {
         if (!holds) {
-            throw new Problem(
-                            Problem.Status.STALE,
-                            parameter + " does not match; read the campaign again and redo the edit")
-                    .about(parameter)
-                    .with("current_version", stored.version())
-                    .with(
-                            "current_status",
-                            TextNode.valueOf(Json.name(stored.outline().status())));
+            String detail = parameter + " does not match; read the campaign again and redo the edit";
+            throw Edit.withCurrent(new Problem(Problem.Status.STALE, detail).about(parameter), stored);
         }
     }
 }

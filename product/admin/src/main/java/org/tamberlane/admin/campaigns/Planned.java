@@ -1,8 +1,10 @@
 package org.tamberlane.admin.campaigns;
 
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.file.Row;
@@ -16,6 +18,7 @@ final class Planned implements BulkPlan.Checked {
     private final @Nullable Campaign before;
     private final Campaign after;
     private final Change.Kind kind;
+    private final Set<Merge.Part> named;
     private final Usage growth;
     private final int bytes;
     private final long copiedBytes;
@@ -29,6 +32,7 @@ final class Planned implements BulkPlan.Checked {
         before = change.before() == null ? null : change.before().outline();
         after = change.after().outline();
         kind = change.kind();
+        named = change.named();
         growth = change.growth();
         bytes = change.bytes();
         copiedBytes = change.copiedBytes();
@@ -52,6 +56,10 @@ final class Planned implements BulkPlan.Checked {
 
     Change.Kind kind() {
         return kind;
+    }
+
+    Set<Merge.Part> named() {
+        return named;
     }
 
     Usage growth() {

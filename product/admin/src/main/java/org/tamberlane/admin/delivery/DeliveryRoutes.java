@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.campaigns.CampaignView;
 import org.tamberlane.admin.fleet.FleetBoard;
@@ -39,7 +38,7 @@ public record DeliveryRoutes(
     }
 
     private void funnel(Call call) throws IOException {
-        Situation situation = situation(call.id());
+        Situation situation = situation(call);
         Standing standing = situation.standing();
         Funnels.Funnel funnel =
                 funnels.of(call.id(), standing.number(), (int) standing.day().toEpochDay());
@@ -76,7 +75,7 @@ public record DeliveryRoutes(
     }
 
     private void money(Call call) throws IOException {
-        Situation situation = situation(call.id());
+        Situation situation = situation(call);
         Standing standing = situation.standing();
         ObjectNode json = heading(situation)
                 .put("time", time(situation.wallMillis()))
@@ -108,10 +107,10 @@ public record DeliveryRoutes(
         call.reply().json(200, json);
     }
 
-    private Situation situation(String id) {
-        Shard shard = shards.of(id);
-        shard.catchUp();
-        return shard.read(books -> Situation.read(books, id)).orElseThrow(() -> Problem.noCampaign(id));
+    private Situation situation(Call call) {
+        return Shards.catchUp(shards.of(call.id()), call.seen())
+                .read(books -> Situation.read(books, call.id()))
+                .orElseThrow(() -> Problem.noCampaign(call.id()));
     }
 
     private static BiddingHours hours(Situation situation) {

@@ -81,7 +81,7 @@ public record SearchRoutes(Shards shards) {
         int limit = call.query().integer("limit", DEFAULT_PAGE, MAX_PAGE);
         long skipped = (call.query().integer("page", 1, Integer.MAX_VALUE) - 1L) * limit;
         String lowerCase = text.toLowerCase(Locale.ROOT);
-        Map<Fit, List<Row>> byFit = shards.onEach(SearchRoutes::rows).stream()
+        Map<Fit, List<Row>> byFit = shards.onEach(shard -> rows(Shards.catchUp(shard, call.seen()))).stream()
                 .flatMap(List::stream)
                 .collect(Collectors.groupingBy(row -> row.fit(text, lowerCase)));
         byFit.remove(Fit.NONE);
@@ -124,7 +124,6 @@ public record SearchRoutes(Shards shards) {
     }
 
     private static List<Row> rows(Shard shard) {
-        shard.catchUp();
         List<Row> rows = new ArrayList<>();
         int count = shard.read(books -> books.state().campaigns().size());
         Shards.readEach(shard, IntStream.range(0, count).iterator(), (books, number) -> {

@@ -67,7 +67,7 @@ public record ChangeRoutes(Shards shards) {
     private void send(Call call, List<String> columns, Printer printer) throws IOException {
         DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
         Iterator<CampaignHistory> histories =
-                histories(call.query().text("campaign")).iterator();
+                histories(call, call.query().text("campaign")).iterator();
         Table table = call.table(
                 Stream.concat(WHO_AND_WHEN.stream(), columns.stream()).toList());
         while (histories.hasNext()) {
@@ -79,13 +79,13 @@ public record ChangeRoutes(Shards shards) {
         table.finish();
     }
 
-    private Stream<CampaignHistory> histories(Optional<String> campaign) {
+    private Stream<CampaignHistory> histories(Call call, Optional<String> campaign) {
         if (campaign.isEmpty()) {
-            shards.catchUp();
+            shards.catchUp(call.seen());
             return shards.scan("", Reports::history).map(Optional::orElseThrow);
         }
         String id = campaign.get();
-        return Stream.of(shards.readLatest(id, reports -> reports.history(id))
+        return Stream.of(shards.readLatest(call.seen(), id, reports -> reports.history(id))
                 .orElseThrow(() -> Problem.noCampaign(id).about("campaign")));
     }
 

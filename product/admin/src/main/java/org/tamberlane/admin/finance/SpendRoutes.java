@@ -37,7 +37,7 @@ public record SpendRoutes(Shards shards) {
 
     private void one(Call call) throws IOException {
         LocalDate day = call.query().day("day").orElse(null);
-        CampaignHistory history = shards.readLatest(call.id(), reports -> reports.history(call.id()))
+        CampaignHistory history = shards.readLatest(call.seen(), call.id(), reports -> reports.history(call.id()))
                 .orElseThrow(() -> Problem.noCampaign(call.id()));
         DaySpend spend = day == null ? history.today() : history.spend(day).orElseThrow(() -> noRecord(day));
         var line = new ByteArrayOutputStream();
@@ -55,7 +55,7 @@ public record SpendRoutes(Shards shards) {
         Optional<DayRange> range = DayRange.of(call.query());
         Optional<String> advertiser = call.query().line("advertiser");
         Optional<SpendGroups.By> by = call.query().choice("group_by", SpendGroups.By.values());
-        shards.catchUp();
+        shards.catchUp(call.seen());
         call.ticket().moveTo(Lane.DOWNLOAD, 0);
         Predicate<DaySpend> isAsked =
                 day -> advertiser.map(day.advertiser()::equals).orElse(true);
@@ -90,7 +90,7 @@ public record SpendRoutes(Shards shards) {
 
     private void refusedNotices(Call call) throws IOException {
         DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
-        shards.catchUp();
+        shards.catchUp(call.seen());
         Map<DayAndName, Long> counts = new TreeMap<>();
         for (List<Refusals> ofShard :
                 shards.onEach(shard -> shard.read(books -> books.reports().refusals()))) {

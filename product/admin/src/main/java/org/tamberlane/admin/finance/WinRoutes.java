@@ -36,7 +36,7 @@ public record WinRoutes(Shards shards) {
                         text -> WinCursor.Given.parse(text, shards.all().size()));
         List<Shard> asked =
                 call.query().text("campaign").map(id -> List.of(shards.of(id))).orElse(shards.all());
-        shards.catchUp();
+        shards.catchUp(call.seen());
         WinCursor cursor = after.isPresent()
                 ? WinCursor.resuming(after.get(), shards.all(), asked)
                 : WinCursor.first(shards.all());

@@ -11,9 +11,9 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Sender;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.EditCommand.Switch.Scope;
@@ -35,12 +35,12 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/bidding", call -> send(call, switches.read())),
+                Route.get("/v1/bidding", call -> send(call, switches.read(call.seen()))),
                 new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn));
     }
 
     private void turn(Call call) throws IOException {
-        var sender = new Sender(call, stalls);
+        var fence = new Fence(call, stalls);
         ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
         Switch once = turn.withKey(EditKeys.of(call, json, shards.all().getFirst()));
@@ -52,7 +52,7 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
                     "at most " + MOST_STOPS
                             + " regions and exchanges can be stopped; start those that have left the fleet file");
         }
-        List<Stops> afterwards = switches.turn(once, sender);
+        List<Stops> afterwards = switches.turn(once, fence, call.seen());
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
         send(call, afterwards);
     }

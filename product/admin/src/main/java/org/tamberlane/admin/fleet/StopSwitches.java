@@ -15,14 +15,15 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Seen;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
-import org.tamberlane.admin.http.Sender;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditCommand.Switch;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.escrow.message.Stops;
@@ -51,58 +52,77 @@ public final class StopSwitches {
     }
 
     /** Finishes any half-made turn first, so that the answer holds in every shard. */
-    List<Stops> read() {
-        shards.catchUp();
-        return isOrdered() ? levelled(onEvery(StopSwitches::turnsHere)) : onThisNode();
+    List<Stops> read(Seen seen) {
+        shards.catchUp(seen);
+        return isOrdered() ? levelled(onEvery(shard -> turnsHere(shard, seen)), seen) : onThisNode();
     }
 
     /** Returns the stops once every shard has the turn, or a later one. It needs no link to a leader. */
-    List<Stops> turn(Switch turn, Sender sender) {
-        List<Stops> made = !turn.stopped() && isOrdered() ? start(turn, sender) : turnEach(turn, sender);
+    List<Stops> turn(Switch turn, Fence fence, Seen seen) {
+        if (!turn.stopped() && !fence.isEnforced()) {
+            fence.requireWaiting();
+        }
+        List<Stops> made = !turn.stopped() && isOrdered() ? start(turn, fence, seen) : turnEach(turn, seen);
         // The turn is made, and must not look refused for want of a read.
-        return shards.all().stream().allMatch(Shard::hearsLeader) ? read() : made;
+        return shards.all().stream().allMatch(Shard::hearsLeader) ? read(seen) : made;
     }
 
     /** For a stop, which is held without waiting for the books, and for a start in a format that has no numbers. */
-    private List<Stops> turnEach(Switch turn, Sender sender) {
-        sender.requireWaiting(turn.stopped(), () -> false);
-        Runnable beforeLateSend = turn.stopped() ? () -> {} : () -> sender.requireWaiting(false, () -> false);
+    private List<Stops> turnEach(Switch turn, Seen seen) {
         Map<Shard, List<Turn>> numbered = new HashMap<>();
-        onEvery(shard -> shard.submit(turn, beforeLateSend)).forEach((shard, result) -> {
-            if (result instanceof Result.Turned(List<Turn> turns)) {
-                numbered.put(shard, turns);
+        onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
+            if (result instanceof Result.Turned) {
+                numbered.put(shard, turnsOf(shard, result, seen));
             }
         });
         return numbered.size() == shards.all().size()
-                ? levelled(numbered)
+                ? levelled(numbered, seen)
                 : onThisNode().stream().map(turn::applyTo).toList();
     }
 
-    /** Every shard first gets the stop that it ends, so a later stop in any of them has a higher number than the start. */
-    private List<Stops> start(Switch turn, Sender sender) {
-        Map<Shard, List<Turn>> before = onEvery(shard -> submit(shard, new EditCommand.CopyTurns(List.of())));
-        Map<Turn.Id, Turn> known = level(before);
-        sender.requireWaiting(false, () -> false);
-        Turn last = known.get(turn.id());
+    /**
+     * Every shard first gets the stop that it ends, so a later stop in any of them has a higher number than the start, and
+     * the first shard can judge the fence for all.
+     */
+    private List<Stops> start(Switch turn, Fence fence, Seen seen) {
+        Map<Shard, List<Turn>> before =
+                onEvery(shard -> turnsOf(shard, shard.submit(new EditCommand.CopyTurns(List.of())), seen));
+        Turn last = Turn.newest(before.values()).get(turn.id());
+        Map<Shard, List<Turn>> after = new HashMap<>(level(before, seen));
+        if (!fence.isEnforced()) {
+            fence.requireWaiting();
+        }
         Shard first = shards.all().getFirst();
-        boolean endsOwnStops = turn.scope() == Switch.Scope.EVERYTHING
+        if (turn.scope() == Switch.Scope.EVERYTHING
                 && before.values().stream().anyMatch(turns -> ownStop(turns).isPresent())
-                && !isRepeat(first, turn);
-        Map<Shard, List<Turn>> after = new HashMap<>(
-                endsOwnStops ? onEvery(shard -> endOwnStop(shard, before.getOrDefault(shard, List.of()))) : before);
-        after.put(first, submit(first, turn.onlyAfter(last == null ? 0 : last.number())));
-        return levelled(after);
+                && !isRepeat(first, turn)) {
+            before.forEach((shard, turns) -> ownStop(turns)
+                    .ifPresent(stop -> after.put(
+                            shard,
+                            startAt(
+                                    shard,
+                                    new Switch(Switch.Scope.SHARD, "", false).onlyAfter(stop.number()),
+                                    fence,
+                                    seen))));
+        }
+        after.put(first, startAt(first, turn.onlyAfter(last == null ? 0 : last.number()), fence, seen));
+        return levelled(after, seen);
+    }
+
+    private static List<Turn> startAt(Shard shard, Switch start, Fence fence, Seen seen) {
+        while (true) {
+            Result result = shard.submit(start.withFence(fence.at(shard)));
+            if (!(result instanceof Result.Fenced(EditPosition position))) {
+                return turnsOf(shard, result, seen);
+            }
+            seen.note(shard, position);
+            fence.moveOn();
+        }
     }
 
     private static boolean isRepeat(Shard first, Switch turn) {
         first.catchUp();
         return first.read(books -> books.state().knowsKey(turn.key()));
-    }
-
-    private static List<Turn> endOwnStop(Shard shard, List<Turn> turns) {
-        return ownStop(turns)
-                .map(stop -> submit(shard, new Switch(Switch.Scope.SHARD, "", false).onlyAfter(stop.number())))
-                .orElse(turns);
     }
 
     private static Optional<Turn> ownStop(List<Turn> turns) {
@@ -141,7 +161,11 @@ public final class StopSwitches {
         try {
             source.catchUp();
             target.catchUp();
-            copy(target, turnsHere(target), turnsHere(source));
+            List<Turn> lacking = lacking(
+                    turnsHere(target), Turn.newest(List.of(turnsHere(source))).values());
+            if (!lacking.isEmpty()) {
+                var _ = target.submit(new EditCommand.CopyTurns(lacking));
+            }
         } catch (UnavailableException | Problem e) {
             LOG.debug("A turn of the stop switch is still half made", e);
         } finally {
@@ -149,16 +173,14 @@ public final class StopSwitches {
         }
     }
 
-    /** Gives every shard the newest of these turns, and returns those. */
-    private Map<Turn.Id, Turn> level(Map<Shard, List<Turn>> turns) {
-        Map<Turn.Id, Turn> newest = Turn.newest(turns.values());
-        var _ = onEvery(shard -> copy(shard, turns.getOrDefault(shard, List.of()), newest.values()));
-        return newest;
-    }
-
-    private static List<Turn> copy(Shard shard, List<Turn> has, Collection<Turn> wanted) {
-        List<Turn> lacking = lacking(has, wanted);
-        return lacking.isEmpty() ? has : submit(shard, new EditCommand.CopyTurns(lacking));
+    /** Gives every shard the newest of these turns, and returns what each then has. */
+    private Map<Shard, List<Turn>> level(Map<Shard, List<Turn>> turns, Seen seen) {
+        Collection<Turn> newest = Turn.newest(turns.values()).values();
+        return onEvery(shard -> {
+            List<Turn> has = turns.getOrDefault(shard, List.of());
+            List<Turn> lacking = lacking(has, newest);
+            return lacking.isEmpty() ? has : turnsOf(shard, shard.submit(new EditCommand.CopyTurns(lacking)), seen);
+        });
     }
 
     private static List<Turn> lacking(List<Turn> has, Collection<Turn> wanted) {
@@ -190,8 +212,18 @@ public final class StopSwitches {
                 .allMatch(shard -> shard.read(books -> books.state().timeline().format()) >= Format.ORDERED_EDITS);
     }
 
-    private static List<Turn> submit(Shard shard, Command command) {
-        return ((Result.Turned) shard.submit(command)).turns();
+    private static List<Turn> turnsOf(Shard shard, Result result, Seen seen) {
+        var turned = (Result.Turned) result;
+        seen.note(shard, turned.position());
+        return turned.turns();
+    }
+
+    private static List<Turn> turnsHere(Shard shard, Seen seen) {
+        return turnsOf(
+                shard,
+                shard.read(books ->
+                        new Result.Turned(books.state().turns(), books.state().editPosition())),
+                seen);
     }
 
     private static List<Turn> turnsHere(Shard shard) {
@@ -199,9 +231,10 @@ public final class StopSwitches {
     }
 
     /** Levels the shards, and returns the stops of each. */
-    private List<Stops> levelled(Map<Shard, List<Turn>> turns) {
+    private List<Stops> levelled(Map<Shard, List<Turn>> before, Seen seen) {
+        Map<Shard, List<Turn>> turns = level(before, seen);
         Stops stops = Stops.NONE;
-        for (Turn turn : level(turns).values()) {
+        for (Turn turn : Turn.newest(turns.values()).values()) {
             stops = turn.applyTo(stops);
         }
         Stops shared = stops;

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.tamberlane.admin.Seen;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -45,6 +46,11 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
 
         /** Throws if there is no point in waiting longer. */
         default void check() {}
+    }
+
+    /** What the answer's {@link Position} will be. */
+    public Seen seen() {
+        return reply.seen();
     }
 
     public Optional<String> header(String name) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -44,6 +45,11 @@ public final class EditKeys {
                 || shard.read(books -> books.state().timeline().format() < Format.ORDERED_EDITS
                         || books.state().knowsKey(asSent));
         return goesByOrder ? asSent : sorted;
+    }
+
+    /** For rows of a bulk edit that has a {@link #HEADER}. */
+    public static long ofRows(Call call, List<? extends JsonNode> rows) {
+        return of(call, given(call).orElseThrow(), rows.toString());
     }
 
     private static long of(Call call, String header, String body) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.tamberlane.admin.Position;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
@@ -33,11 +34,13 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
         }
         request.setAnswerHeader("Access-Control-Allow-Origin", origin);
         if (!preflight) {
-            request.setAnswerHeader("Access-Control-Expose-Headers", HEADER);
+            request.setAnswerHeader("Access-Control-Expose-Headers", HEADER + ", " + Position.HEADER);
             return false;
         }
         request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");
-        request.setAnswerHeader("Access-Control-Allow-Headers", "Authorization, " + EditKeys.HEADER);
+        request.setAnswerHeader(
+                "Access-Control-Allow-Headers",
+                String.join(", ", "Authorization", EditKeys.HEADER, Position.FENCE_HEADER));
         request.setAnswerHeader("Access-Control-Max-Age", "600");
         request.answer(204, 0);
         return true;

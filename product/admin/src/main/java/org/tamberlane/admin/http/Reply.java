@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Position;
+import org.tamberlane.admin.Seen;
 import org.tamberlane.node.web.WebRequest;
 
 /** The answer to one request. */
@@ -16,10 +18,12 @@ public final class Reply {
     private final WebRequest request;
     private final Client client;
     private final Admission.Ticket ticket;
+    private final Seen seen;
     private boolean started;
     private @Nullable Http10Body http10Body;
 
-    Reply(WebRequest request, Client client, Admission.Ticket ticket) {
+    Reply(WebRequest request, Client client, Admission.Ticket ticket, Seen seen) {
+        this.seen = seen;
         this.request = request;
         this.client = client;
         this.ticket = ticket;
@@ -74,6 +78,10 @@ public final class Reply {
         }
     }
 
+    Seen seen() {
+        return seen;
+    }
+
     InputStream request() {
         return client.request();
     }
@@ -103,6 +111,10 @@ public final class Reply {
     private OutputStream start(int status, String contentType, long length) throws IOException {
         started = true;
         header("Content-Type", contentType);
+        Position position = seen.position();
+        if (position != null) {
+            header(Position.HEADER, position.text());
+        }
         return client.answer(status, length);
     }
 }

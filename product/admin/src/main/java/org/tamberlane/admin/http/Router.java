@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Seen;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.campaign.json.Json;
@@ -24,12 +25,11 @@ public final class Router {
     private final Supplier<List<AdminToken>> tokens;
 
     private final Admission admission;
+    private final Supplier<Seen> seenOnArrival;
 
-    public Router(List<Route> routes, Supplier<List<AdminToken>> tokens) {
-        this(routes, tokens, new Admission());
-    }
-
-    public Router(List<Route> routes, Supplier<List<AdminToken>> tokens, Admission admission) {
+    public Router(
+            List<Route> routes, Supplier<List<AdminToken>> tokens, Admission admission, Supplier<Seen> seenOnArrival) {
+        this.seenOnArrival = seenOnArrival;
         this.admission = admission;
         this.routes = routes;
         this.tokens = tokens;
@@ -38,7 +38,7 @@ public final class Router {
     public void handle(WebRequest request) throws IOException {
         var client = new Client(request);
         Admission.Ticket ticket = admission.new Ticket(client);
-        var reply = new Reply(request, client, ticket);
+        var reply = new Reply(request, client, ticket, seenOnArrival.get());
         try {
             try {
                 dispatch(request, ticket, reply);

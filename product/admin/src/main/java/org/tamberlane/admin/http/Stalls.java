@@ -1,44 +1,77 @@
 package org.tamberlane.admin.http;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Position;
+import org.tamberlane.admin.Seen;
 
-/** Notices when this process has stood still, as a frozen one does. It sees none before its first tick. */
+/** Notices when this process has stood still, as a frozen one does, and keeps what it had seen of the ledger until then. */
 public final class Stalls {
-    public static final long TICK_MILLIS = 100;
+    public static final long TICK_MILLIS = 25;
 
-    private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long SHORTEST_NANOS = Duration.ofMillis(75).toNanos();
 
-    /** A request that lay in the kernel through a stall is read within this long of its end. */
+    /** Long enough for a sender to give up on a proxy, which may keep its connection open. */
+    private static final long LONG_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A request that lay in the kernel is read within this long of a stall's end, or within half of a shorter stall. */
     private static final long WAKING_NANOS = Duration.ofMillis(500).toNanos();
 
+    private static final long MEMORY_NANOS = Duration.ofHours(1).toNanos();
+
+    /**
+     * @param awakeNanos when it ended, on a clock that leaves stalls out
+     * @param before the node's position when it began
+     */
+    record Stall(long awakeNanos, long nanos, @Nullable Position before) {
+        boolean isLong() {
+            return nanos >= LONG_NANOS;
+        }
+    }
+
     private final LongSupplier clock;
+    private final Supplier<Seen> seen;
+    private final Deque<Stall> stalls = new ArrayDeque<>();
     private @Nullable Long tickedNanos;
-    private @Nullable Long wokeNanos;
+    private @Nullable Position tickedAt;
+    private long awakeNanos;
 
-    public Stalls(LongSupplier clock) {
+    public Stalls(LongSupplier clock, Supplier<Seen> seen) {
         this.clock = clock;
+        this.seen = seen;
     }
 
-    long nowNanos() {
-        return clock.getAsLong();
-    }
-
-    public synchronized void tick() {
-        long nowNanos = nowNanos();
-        if (tickedNanos != null && nowNanos - tickedNanos >= STALL_NANOS) {
-            wokeNanos = nowNanos;
+    /** Returns how long the node has been awake since its first tick. Any thread may call it, as any may wake first. */
+    public synchronized long tick() {
+        // Before the clock is read, so that it holds nothing from after a stall.
+        Position position = seen.get().position();
+        long nowNanos = clock.getAsLong();
+        long gapNanos = tickedNanos == null ? 0 : nowNanos - tickedNanos;
+        boolean stalled = gapNanos >= SHORTEST_NANOS;
+        awakeNanos += stalled ? Duration.ofMillis(TICK_MILLIS).toNanos() : gapNanos;
+        if (stalled) {
+            stalls.add(new Stall(awakeNanos, gapNanos, tickedAt));
+        }
+        while (!stalls.isEmpty() && awakeNanos - stalls.getFirst().awakeNanos > MEMORY_NANOS) {
+            stalls.removeFirst();
         }
         tickedNanos = nowNanos;
+        tickedAt = position;
+        return awakeNanos;
     }
 
-    /** Whether a request that was read at this time may have waited through one, before then or since. */
-    synchronized boolean heldUp(long readNanos) {
-        if (tickedNanos != null) {
-            // The caller may have woken before the thread that ticks.
-            tick();
-        }
-        return wokeNanos != null && readNanos - wokeNanos < WAKING_NANOS;
+    /** Those that a request may have waited through, before or since it was queued at this time of {@link #tick}'s. Oldest first. */
+    synchronized List<Stall> around(long queuedNanos) {
+        tick();
+        return stalls.reversed().stream()
+                .takeWhile(stall -> queuedNanos - stall.awakeNanos < WAKING_NANOS)
+                .filter(stall -> queuedNanos - stall.awakeNanos < stall.nanos / 2)
+                .toList()
+                .reversed();
     }
 }

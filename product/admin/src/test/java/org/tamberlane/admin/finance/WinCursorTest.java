@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
 
@@ -25,7 +26,17 @@ class WinCursorTest {
         final NavigableSet<Long> rows = new TreeSet<>(List.of(0L, 1L, 100L, 200L));
 
         @Override
-        public Result submit(Command command, Runnable beforeLateSend) {
+        public EditPosition position() {
+            return read(books -> books.state().editPosition());
+        }
+
+        @Override
+        public int bulkCredit() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Result submit(Command command) {
             return books.apply(List.of(command), _ -> {}).getFirst();
         }
 

@@ -53,6 +53,14 @@ public record CampaignWrite(
         return new CampaignWrite(campaign, basedOnVersion, merge, newGuard);
     }
 
+    /** The parts that it sets, even if to the values that they have. */
+    public Set<Merge.Part> named() {
+        if (merge != null) {
+            return merge.parts();
+        }
+        return guard == null ? Merge.Part.ALL : guard.named();
+    }
+
     public boolean isRead() {
         return basedOnVersion == NO_SUCH_VERSION
                 || (merge != null && merge.parts().isEmpty());

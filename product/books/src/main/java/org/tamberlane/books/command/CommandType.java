@@ -22,7 +22,8 @@ public enum CommandType {
     RECALL,
     COUNT_BIDS,
     COPY_TURNS,
-    RESTART_PLAN;
+    RESTART_PLAN,
+    REAFFIRM;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -32,7 +33,8 @@ public enum CommandType {
             case OPEN_LEASE -> LeaseCommand.OpenLease.read(in);
             case RENEW -> LeaseCommand.Renew.read(in, format);
             case SETTLE -> NoticeCommand.Settle.read(in);
-            case EDIT -> EditCommand.Edit.read(in);
+            case EDIT -> EditCommand.Edit.read(in, format);
+            case REAFFIRM -> EditCommand.Reaffirm.read(in);
             case SWITCH -> EditCommand.Switch.read(in);
             case RESTORE -> EpochCommand.Restore.read(in);
             case MARK_SCARCE -> PacerCommand.MarkScarce.read(in);

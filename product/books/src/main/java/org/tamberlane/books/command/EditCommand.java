@@ -1,8 +1,11 @@
 package org.tamberlane.books.command;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
@@ -12,22 +15,30 @@ import org.tamberlane.escrow.wire.WireWriter;
 /** An admin's change to campaigns or to the stop switch. */
 public sealed interface EditCommand extends Command {
     /**
-     * Writes campaigns, each on its own merits. The result is {@link Result.Edited} or {@link Result.Late}.
+     * Writes campaigns, each on its own merits. The result is {@link Result.Edited}.
      *
      * @param zones the rules of every time zone that the campaigns name
+     * @param fence a write is refused if it loosens a part that was set after this
+     * @param lateAfterMillis in format 6, the ledger time after which the result is {@link Result.Late}
      */
-    record Edit(String actor, List<CampaignWrite> writes, List<Zone> zones, long key, Freshness freshness)
+    record Edit(
+            String actor,
+            List<CampaignWrite> writes,
+            List<Zone> zones,
+            long key,
+            @Nullable EditPosition fence,
+            long lateAfterMillis)
             implements EditCommand {
         public Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) {
-            this(actor, writes, zones, NO_KEY, Freshness.ANY);
+            this(actor, writes, zones, NO_KEY, null, Long.MAX_VALUE);
         }
 
-        public Edit with(Freshness newFreshness) {
-            return new Edit(actor, writes, zones, key, newFreshness);
+        public Edit withFence(@Nullable EditPosition newFence) {
+            return new Edit(actor, writes, zones, key, newFence, lateAfterMillis);
         }
 
         public Edit withKey(long newKey) {
-            return new Edit(actor, writes, zones, newKey, freshness);
+            return new Edit(actor, writes, zones, newKey, fence, lateAfterMillis);
         }
 
         /** With the rules of the node that proposes it. The books may have those of a zone that it lacks. */
@@ -51,18 +62,22 @@ public sealed interface EditCommand extends Command {
         public void write(WireWriter out) {
             out.text(actor).records(writes, Edit::writeCampaign);
             out.records(zones, Zone::write).number(key);
-            if (out.has(Format.ORDERED_EDITS)) {
-                out.record(freshness, Freshness::write);
+            if (out.has(Format.FENCED_EDITS)) {
+                out.optional(fence, EditPosition::write);
+            } else if (out.has(Format.ORDERED_EDITS)) {
+                out.record(lateAfterMillis, WireWriter::number);
             }
         }
 
-        static Edit read(WireReader in) {
-            return new Edit(
-                    in.text(),
-                    in.records(Edit::readCampaign),
-                    in.records(Zone::read),
-                    readKey(in),
-                    in.more() ? in.record(Freshness::read) : Freshness.ANY);
+        static Edit read(WireReader in, int format) {
+            Edit edit =
+                    new Edit(in.text(), in.records(Edit::readCampaign), in.records(Zone::read)).withKey(readKey(in));
+            if (format >= Format.FENCED_EDITS) {
+                return edit.withFence(in.optional(EditPosition::read));
+            }
+            return in.more()
+                    ? new Edit(edit.actor, edit.writes, edit.zones, edit.key, null, in.record(WireReader::amount))
+                    : edit;
         }
 
         private static void writeCampaign(WireWriter out, CampaignWrite write) {
@@ -84,16 +99,59 @@ public sealed interface EditCommand extends Command {
     }
 
     /**
+     * Sets some parts of campaigns to the values that they had at a position, as the unchanged rows of an import do. The
+     * result is {@link Result.Edited}, in which a campaign that has changed since is stale.
+     *
+     * @param campaigns their numbers, which take a byte each if they rise in small steps
+     */
+    record Reaffirm(EditPosition seen, Set<Merge.Part> parts, List<Integer> campaigns) implements EditCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.REAFFIRM;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            Merge.Part.write(out.record(seen, EditPosition::write), parts);
+            out.number(campaigns.size());
+            int last = 0;
+            for (int number : campaigns) {
+                out.difference((long) number - last);
+                last = number;
+            }
+        }
+
+        static Reaffirm read(WireReader in) {
+            EditPosition seen = in.record(EditPosition::read);
+            Set<Merge.Part> parts = Merge.Part.read(in);
+            List<Integer> campaigns = new ArrayList<>();
+            int last = 0;
+            for (long step : in.list(WireReader::difference)) {
+                last += (int) step;
+                campaigns.add(last);
+            }
+            return new Reaffirm(seen, parts, campaigns);
+        }
+    }
+
+    /**
      * Stops or resumes bidding in one scope, and leaves the others as they are.
      *
      * @param name the region or exchange; ignored for everything
      * @param after a start ends only the {@link Turn} of this number, unless it is {@link #ANY_TURN}
+     * @param fence a start is {@link Result.Fenced} if the switch was stopped after this
      */
-    record Switch(Scope scope, String name, boolean stopped, long key, long after) implements EditCommand {
+    record Switch(
+            Scope scope,
+            String name,
+            boolean stopped,
+            long key,
+            long after,
+            @Nullable EditPosition fence) implements EditCommand {
         public static final long ANY_TURN = -1;
 
         public Switch(Scope scope, String name, boolean stopped, long key) {
-            this(scope, name, stopped, key, ANY_TURN);
+            this(scope, name, stopped, key, ANY_TURN, null);
         }
 
         public Switch(Scope scope, String name, boolean stopped) {
@@ -101,11 +159,15 @@ public sealed interface EditCommand extends Command {
         }
 
         public Switch withKey(long newKey) {
-            return new Switch(scope, name, stopped, newKey, after);
+            return new Switch(scope, name, stopped, newKey, after, fence);
         }
 
         public Switch onlyAfter(long number) {
-            return new Switch(scope, name, stopped, key, number);
+            return new Switch(scope, name, stopped, key, number, fence);
+        }
+
+        public Switch withFence(@Nullable EditPosition newFence) {
+            return new Switch(scope, name, stopped, key, after, newFence);
         }
 
         public Turn.Id id() {
@@ -149,11 +211,19 @@ public sealed interface EditCommand extends Command {
             if (out.has(Format.ORDERED_EDITS)) {
                 out.number(after);
             }
+            if (out.has(Format.FENCED_EDITS)) {
+                out.optional(fence, EditPosition::write);
+            }
         }
 
         static Switch read(WireReader in) {
             return new Switch(
-                    in.choice(Scope.values()), in.text(), in.flag(), readKey(in), in.more() ? in.number() : ANY_TURN);
+                    in.choice(Scope.values()),
+                    in.text(),
+                    in.flag(),
+                    readKey(in),
+                    in.more() ? in.number() : ANY_TURN,
+                    in.more() ? in.optional(EditPosition::read) : null);
         }
     }
 

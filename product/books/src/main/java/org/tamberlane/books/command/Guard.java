@@ -5,38 +5,39 @@ import static java.util.Collections.disjoint;
 import java.util.Set;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * Which of the writes that came between a write's plan and its commit make it stale.
+ * What a write asks of the campaign at its commit, beside its version and its command's fence.
  *
  * @param seen what it was planned against
+ * @param named the parts that its sender set, which may be fewer than it carries
  * @param pinned these must still be as seen
- * @param yields it loosens nothing that may have been set since
  * @param refusesSteep it raises no amount steeply
+ * @param yields in format 6, it loosens nothing that may have been set since it was planned
  */
-public record Guard(Limits seen, Set<Part> pinned, boolean yields, boolean refusesSteep) {
-    public boolean allows(long seenVersion, PackedCampaign stored, PackedCampaign wanted) {
+public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
+    public boolean allows(PackedCampaign stored, PackedCampaign wanted) {
         Limits before = Limits.of(stored);
-        Limits after = Limits.of(wanted);
-        Set<Part> changed = before.otherThan(seen);
-        // Two writes can change a setting and put it back.
-        Set<Part> mayBeSet = stored.version() - seenVersion > 1 ? Set.of(Part.values()) : changed;
-        return disjoint(pinned, changed)
-                && (!yields || disjoint(mayBeSet, after.looserThan(before)))
-                && !(refusesSteep && after.risesSteeplyFrom(before));
+        return disjoint(pinned, before.otherThan(seen))
+                && !(refusesSteep && Limits.of(wanted).risesSteeplyFrom(before));
     }
 
     static void write(WireWriter out, Guard guard) {
-        out.record(guard.seen, Limits::write)
-                .list(guard.pinned.stream().sorted().toList(), WireWriter::choice)
-                .flag(guard.yields)
-                .flag(guard.refusesSteep);
+        Part.write(out.record(guard.seen, Limits::write), guard.pinned);
+        out.flag(guard.yields && !out.has(Format.FENCED_EDITS)).flag(guard.refusesSteep);
+        if (out.has(Format.FENCED_EDITS)) {
+            Part.write(out, guard.named);
+        }
     }
 
     static Guard read(WireReader in) {
-        return new Guard(
-                in.record(Limits::read), Set.copyOf(in.list(item -> item.choice(Part.values()))), in.flag(), in.flag());
+        Limits seen = in.record(Limits::read);
+        Set<Part> pinned = Part.read(in);
+        boolean yields = in.flag();
+        boolean refusesSteep = in.flag();
+        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields);
     }
 }

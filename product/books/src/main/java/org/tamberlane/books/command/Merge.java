@@ -3,8 +3,7 @@ package org.tamberlane.books.command;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
@@ -29,6 +28,16 @@ public record Merge(Set<Part> parts, long restDigest) {
         BID_CPM,
         /** All other settings, as one. */
         REST;
+
+        public static final Set<Part> ALL = Set.of(values());
+
+        static void write(WireWriter out, Set<Part> parts) {
+            out.list(parts.stream().sorted().toList(), WireWriter::choice);
+        }
+
+        static Set<Part> read(WireReader in) {
+            return Set.copyOf(in.list(item -> item.choice(values())));
+        }
 
         public static Part ofField(String jsonField) {
             return switch (jsonField) {
@@ -73,14 +82,24 @@ public record Merge(Set<Part> parts, long restDigest) {
                 (parts.contains(Part.BID_CPM) ? ours : theirs).offer().bidCpm());
     }
 
+    /** Those of these parts that {@code after} loosens. Any change of the rest counts, since it may let more bids through. */
+    public static Set<Part> loosened(Set<Part> among, PackedCampaign before, PackedCampaign after) {
+        Set<Part> parts = EnumSet.noneOf(Part.class);
+        parts.addAll(Limits.of(after).looserThan(Limits.of(before)));
+        if (among.contains(Part.REST) && !restOf(before).sameSettings(restOf(after))) {
+            parts.add(Part.REST);
+        }
+        parts.retainAll(among);
+        return parts;
+    }
+
     static void writeTo(WireWriter out, Merge merge) {
-        List<Part> inOrder =
-                Arrays.stream(Part.values()).filter(merge.parts::contains).toList();
-        out.list(inOrder, WireWriter::choice).number(merge.restDigest);
+        Part.write(out, merge.parts);
+        out.number(merge.restDigest);
     }
 
     static Merge read(WireReader in) {
-        return new Merge(Set.copyOf(in.list(item -> item.choice(Part.values()))), in.number());
+        return new Merge(Part.read(in), in.number());
     }
 
     private static PackedCampaign withParts(
@@ -93,9 +112,13 @@ public record Merge(Set<Part> parts, long restDigest) {
                 .withVersion(Campaign.UNVERSIONED));
     }
 
-    private static long restDigestOf(PackedCampaign campaign) {
+    private static PackedCampaign restOf(PackedCampaign campaign) {
         var nothing = new Money(0);
-        byte[] rest = CampaignCodec.encode(withParts(campaign, Campaign.Status.ACTIVE, nothing, null, nothing));
+        return withParts(campaign, Campaign.Status.ACTIVE, nothing, null, nothing);
+    }
+
+    private static long restDigestOf(PackedCampaign campaign) {
+        byte[] rest = CampaignCodec.encode(restOf(campaign));
         try {
             return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(rest))
                     .getLong();

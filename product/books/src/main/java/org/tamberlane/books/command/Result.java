@@ -1,6 +1,7 @@
 package org.tamberlane.books.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Message;
 
 /** What applying one {@link Command} came to. */
@@ -19,14 +20,17 @@ public sealed interface Result {
     /** The command met a bug or a broken invariant, and may be half applied. Bidding has been stopped. */
     record Failed(RuntimeException cause) implements Result {}
 
-    /** An outcome for each write, in order. */
-    record Edited(List<WriteOutcome> outcomes) implements Result {}
+    /** An outcome for each write, in order. The position is just after them, in the formats that have one. */
+    record Edited(List<WriteOutcome> outcomes, @Nullable EditPosition position) implements Result {}
 
-    /** The edit came after its {@link Freshness} had run out, at this ledger time, and changed nothing. */
+    /** In format 6, the edit came too late, at this ledger time, and changed nothing. */
     record Late(long ledgerMillis) implements Result {}
 
     /** All the shard's stop switches, as they stand afterwards. */
-    record Turned(List<Turn> turns) implements Result {}
+    record Turned(List<Turn> turns, @Nullable EditPosition position) implements Result {}
+
+    /** The start would have ended a stop that came after its fence, and changed nothing. */
+    record Fenced(EditPosition position) implements Result {}
 
     /** Whatever happened between these two wall times is missing from the books. */
     record Restored(int epoch, long lostFromMillis, long lostToMillis) implements Result {}

@@ -1,6 +1,7 @@
 package org.tamberlane.books.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
@@ -19,7 +20,8 @@ public final class ResultCodec {
         REFUSED,
         FAILED,
         LATE,
-        TURNED
+        TURNED,
+        FENCED
     }
 
     private ResultCodec() {}
@@ -43,10 +45,15 @@ public final class ResultCodec {
             case Result.Failed failed ->
                 out.choice(Type.FAILED).text(failed.cause().toString());
             case Result.Late late -> out.choice(Type.LATE).number(late.ledgerMillis());
-            case Result.Turned turned -> out.choice(Type.TURNED).records(turned.turns(), Turn::write);
+            case Result.Turned turned ->
+                writePosition(out.choice(Type.TURNED).records(turned.turns(), Turn::write), turned.position());
+            case Result.Fenced fenced -> writePosition(out.choice(Type.FENCED), fenced.position());
             case Result.Done _ -> out.choice(Type.DONE);
             case Result.Answer answer -> Wire.write(out.choice(Type.ANSWER).text(answer.peer()), answer.message());
-            case Result.Edited edited -> out.choice(Type.EDITED).records(edited.outcomes(), ResultCodec::writeOutcome);
+            case Result.Edited edited ->
+                writePosition(
+                        out.choice(Type.EDITED).records(edited.outcomes(), ResultCodec::writeOutcome),
+                        edited.position());
             case Result.Restored restored ->
                 out.choice(Type.RESTORED)
                         .number(restored.epoch())
@@ -60,12 +67,23 @@ public final class ResultCodec {
             case REFUSED -> new Result.Refused(in.text());
             case FAILED -> new Result.Failed(new IllegalStateException(in.text()));
             case LATE -> new Result.Late(in.amount());
-            case TURNED -> new Result.Turned(in.records(Turn::read));
+            case TURNED -> new Result.Turned(in.records(Turn::read), readPosition(in));
+            case FENCED -> new Result.Fenced(in.record(EditPosition::read));
             case DONE -> Result.DONE;
             case ANSWER -> new Result.Answer(in.text(), Wire.read(in));
-            case EDITED -> new Result.Edited(in.records(ResultCodec::readOutcome));
+            case EDITED -> new Result.Edited(in.records(ResultCodec::readOutcome), readPosition(in));
             case RESTORED -> new Result.Restored(in.index(), in.amount(), in.amount());
         };
+    }
+
+    private static void writePosition(WireWriter out, @Nullable EditPosition position) {
+        if (position != null) {
+            out.record(position, EditPosition::write);
+        }
+    }
+
+    private static @Nullable EditPosition readPosition(WireReader in) {
+        return in.more() ? in.record(EditPosition::read) : null;
     }
 
     private static void writeOutcome(WireWriter out, WriteOutcome outcome) {

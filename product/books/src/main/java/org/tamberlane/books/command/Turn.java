@@ -22,6 +22,14 @@ public record Turn(Id id, long number, long key) {
         public static final Id SHARD = new Id(Switch.Scope.SHARD, "");
         public static final Comparator<Id> ORDER =
                 Comparator.comparing(Id::scope).thenComparing(Id::name);
+
+        public WireWriter write(WireWriter out) {
+            return out.choice(scope).text(name);
+        }
+
+        public static Id read(WireReader in) {
+            return new Id(in.choice(Switch.Scope.values()), in.text());
+        }
     }
 
     public boolean stopped() {
@@ -42,10 +50,10 @@ public record Turn(Id id, long number, long key) {
     }
 
     public static void write(WireWriter out, Turn turn) {
-        out.choice(turn.id.scope).text(turn.id.name).number(turn.number).number(turn.key);
+        turn.id.write(out).number(turn.number).number(turn.key);
     }
 
     public static Turn read(WireReader in) {
-        return new Turn(new Id(in.choice(Switch.Scope.values()), in.text()), in.amount(), in.number());
+        return new Turn(Id.read(in), in.amount(), in.number());
     }
 }

@@ -18,7 +18,7 @@ public record WriteOutcome(
     public boolean stored() {
         return switch (kind) {
             case CREATED, UPDATED, UNCHANGED -> true;
-            case STALE, ADVERTISER_CHANGED, FULL -> false;
+            case STALE, ADVERTISER_CHANGED, FULL, FENCED -> false;
         };
     }
 
@@ -34,6 +34,8 @@ public record WriteOutcome(
         STALE,
         ADVERTISER_CHANGED,
         /** The shard has no room for it. */
-        FULL
+        FULL,
+        /** It would loosen what was set after its fence. */
+        FENCED
     }
 }

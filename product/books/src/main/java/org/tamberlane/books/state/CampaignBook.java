@@ -40,7 +40,7 @@ public final class CampaignBook extends Page {
     final IntArrayList accounts = new IntArrayList();
 
     final CampaignRecords records = new CampaignRecords();
-    private final LastSet lastSet;
+
     CampaignTerms terms;
     Definition definition;
     Listing listing;
@@ -71,7 +71,7 @@ public final class CampaignBook extends Page {
         this.definition = definition;
         this.listing = listing;
         this.timeline = timeline;
-        this.lastSet = new LastSet(timeline.ledgerMillis());
+
         this.id = terms.id();
         this.table = table;
         this.sums = table.sums;
@@ -95,10 +95,6 @@ public final class CampaignBook extends Page {
 
     public CampaignTerms terms() {
         return terms;
-    }
-
-    public LastSet lastSet() {
-        return lastSet;
     }
 
     public Zone zone() {

@@ -20,13 +20,14 @@ final class EditHandler {
         outcomes = state.outcomes;
         switches = state.switches;
         recentEdits = state.recentEdits;
-        edits = new CampaignEdits(state.timeline, campaigns);
+        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks);
     }
 
     Result apply(EditCommand command, WinSink winLog) {
         return switch (command) {
             case EditCommand.Edit edit ->
                 recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
+            case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
             case EditCommand.CopyTurns copy -> switches.copy(copy.turns());
         };
@@ -35,7 +36,7 @@ final class EditHandler {
     /** A raise pays for the wins that are owed before any of it can be granted. */
     private Result edit(EditCommand.Edit edit, WinSink winLog) {
         Result result = edits.apply(edit);
-        if (result instanceof Result.Edited(List<WriteOutcome> written)) {
+        if (result instanceof Result.Edited(List<WriteOutcome> written, var _)) {
             for (int i = 0; i < written.size(); i++) {
                 if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
                     String id = edit.writes().get(i).campaign().id();

@@ -37,6 +37,7 @@ final class RecentEdits {
         }
         Result result = apply.get();
         boolean refused = result instanceof Result.Late
+                || result instanceof Result.Fenced
                 || (result instanceof Result.Edited edited
                         && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
         if (key != Command.NO_KEY && !refused) {
@@ -64,9 +65,11 @@ final class RecentEdits {
 
     private static Result withoutCampaigns(Result result) {
         return result instanceof Result.Edited edited
-                ? new Result.Edited(edited.outcomes().stream()
-                        .map(outcome -> outcome.with(null))
-                        .toList())
+                ? new Result.Edited(
+                        edited.outcomes().stream()
+                                .map(outcome -> outcome.with(null))
+                                .toList(),
+                        null)
                 : result;
     }
 

@@ -3,13 +3,16 @@ package org.tamberlane.books.state;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.Result;
@@ -54,7 +57,9 @@ public final class ShardState {
 
     final RecentEdits recentEdits = new RecentEdits(timeline);
     final Epochs epochs = timeline.epochs;
-    final Switches switches = new Switches(timeline, recentEdits);
+    final EditOrder editOrder = new EditOrder(timeline);
+    final Marks campaignMarks = new Marks(editOrder);
+    final Switches switches = new Switches(timeline, recentEdits, editOrder);
 
     public ShardState(HistoryLog historyLog) {
         history = new History(historyLog);
@@ -173,6 +178,17 @@ public final class ShardState {
 
     public List<Turn> turns() {
         return switches.turns();
+    }
+
+    /** Null before {@link Format#FENCED_EDITS}. */
+    public @Nullable EditPosition editPosition() {
+        return editOrder.position();
+    }
+
+    /** The parts of a campaign that a write with this fence may not loosen. */
+    public Set<Merge.Part> setSince(String id, EditPosition fence) {
+        CampaignBook book = campaigns.byId().get(id);
+        return book == null ? Set.of() : campaignMarks.setSince(book.number(), fence);
     }
 
     /** Whether an admin's command with this key has been applied lately. */

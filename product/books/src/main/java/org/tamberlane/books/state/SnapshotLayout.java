@@ -55,6 +55,11 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.LONG_CLAIMS) {
             header.number(state.timeline.lastGapMillis).record(state.claimants.silent, (out, part) -> part.write(out));
         }
+        if (state.editOrder.isKept()) {
+            state.editOrder.write(header);
+            state.switches.writeMarks(header);
+            header.number(state.campaignMarks.addPagesTo(pages));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -120,6 +125,11 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.LONG_CLAIMS) {
             state.timeline.lastGapMillis = header.amount();
             header.recordInto(state.claimants.silent::read);
+        }
+        if (state.editOrder.isKept()) {
+            state.editOrder.read(header);
+            state.switches.readMarks(header);
+            state.campaignMarks.read(snapshot, header.index());
         }
         return state;
     }

@@ -1,12 +1,15 @@
 package org.tamberlane.books.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.EditCommand.Switch.Scope;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.escrow.message.Stops;
@@ -21,6 +24,10 @@ import org.tamberlane.escrow.wire.WireWriter;
 final class Switches {
     private final Timeline timeline;
     private final RecentEdits recentEdits;
+    private final EditOrder order;
+
+    /** The last stop of each switch, whether it was made here or copied. */
+    private final NavigableMap<Turn.Id, Long> markById = new TreeMap<>(Turn.Id.ORDER);
 
     /** A switch that has no turn here is at 1 if an earlier format stopped it, and otherwise at 0. */
     private final NavigableMap<Turn.Id, Turn> turnById = new TreeMap<>(Turn.Id.ORDER);
@@ -28,7 +35,8 @@ final class Switches {
     /** Without the shard's own stop, from the format that numbers turns. */
     Stops stops = Stops.NONE;
 
-    Switches(Timeline timeline, RecentEdits recentEdits) {
+    Switches(Timeline timeline, RecentEdits recentEdits, EditOrder order) {
+        this.order = order;
         this.timeline = timeline;
         this.recentEdits = recentEdits;
     }
@@ -39,8 +47,8 @@ final class Switches {
     }
 
     Result turn(Switch flip) {
-        var _ = recentEdits.once(flip.key(), () -> turnOnce(flip), earlier -> earlier);
-        return isOrdered() ? new Result.Turned(turns()) : Result.DONE;
+        Result result = recentEdits.once(flip.key(), () -> turnOnce(flip), earlier -> earlier);
+        return isOrdered() && result.equals(Result.DONE) ? new Result.Turned(turns(), order.position()) : result;
     }
 
     Result copy(List<Turn> turns) {
@@ -50,7 +58,7 @@ final class Switches {
                 var _ = recentEdits.once(turn.key(), () -> Result.DONE, earlier -> earlier);
             }
         }
-        return new Result.Turned(turns());
+        return new Result.Turned(turns(), order.position());
     }
 
     void stopEverything() {
@@ -73,8 +81,25 @@ final class Switches {
         in.records(Turn::read).forEach(turn -> turnById.put(turn.id(), turn));
     }
 
+    void writeMarks(WireWriter out) {
+        out.records(
+                markById.entrySet(), (item, mark) -> mark.getKey().write(item).number(mark.getValue()));
+    }
+
+    void readMarks(WireReader in) {
+        in.records(item -> Map.entry(Turn.Id.read(item), item.amount()))
+                .forEach(mark -> markById.put(mark.getKey(), mark.getValue()));
+    }
+
     private Result turnOnce(Switch flip) {
         long number = numberOf(flip.id());
+        EditPosition fence = flip.fence();
+        if (fence != null
+                && !flip.stopped()
+                && number % 2 == 1
+                && order.isAfter(markById.getOrDefault(flip.id(), 0L), fence)) {
+            return new Result.Fenced(Objects.requireNonNull(order.position()));
+        }
         if (!isOrdered()) {
             stops = flip.applyTo(stops);
         } else if (flip.stopped()) {
@@ -87,6 +112,9 @@ final class Switches {
 
     private void set(Turn turn) {
         turnById.put(turn.id(), turn);
+        if (turn.stopped() && order.isKept()) {
+            markById.put(turn.id(), order.nextMark());
+        }
         if (!turn.id().equals(Turn.Id.SHARD)) {
             stops = turn.applyTo(stops);
         }

@@ -16,7 +16,8 @@ import org.tamberlane.books.state.CommandCheck;
 
 /**
  * Admins' commands that wait for the leader's thread. An entry costs the replicas far more than an edit in it does, so
- * small edits that come close together go at the front of the leader's own next entry. Any thread may submit.
+ * small edits that come close together go at the front of the leader's own next entry. Large ones wait for room in
+ * the {@link BulkWindow}. Any thread may submit.
  */
 final class AdminEntries {
     /** After this long with no edit, the next gets an entry at once. It is a little more than the leader's own gap. */
@@ -27,12 +28,17 @@ final class AdminEntries {
 
     private static final int MOST_IN_AN_ENTRY = 200;
 
-    record Waiting(Command command, CompletableFuture<Result> result) {}
+    record Waiting(Command command, int bytes, CompletableFuture<Result> result) {}
 
     private final ShardBooks books;
     private final Runnable wake;
     private final Queue<Waiting> small = new ConcurrentLinkedQueue<>();
     private final Queue<Waiting> large = new ConcurrentLinkedQueue<>();
+
+    /** Small commands that are no edits, such as a stop. */
+    private final Queue<Waiting> others = new ConcurrentLinkedQueue<>();
+
+    private final BulkWindow window = new BulkWindow();
     private final AtomicBoolean isFirstSinceTaken = new AtomicBoolean(true);
     private long takenNanos = System.nanoTime() - QUIET_NANOS;
     private boolean holdsEdits;
@@ -44,9 +50,9 @@ final class AdminEntries {
 
     /** Never waits. {@code bytes} is the command's size in the log. */
     CompletableFuture<Result> submit(Command command, int bytes) {
-        var waiting = new Waiting(command, new CompletableFuture<>());
+        var waiting = new Waiting(command, bytes, new CompletableFuture<>());
         boolean isSmall = command instanceof EditCommand.Edit && bytes <= SMALL_BYTES;
-        (isSmall ? small : large).add(waiting);
+        (isSmall ? small : bytes <= SMALL_BYTES ? others : large).add(waiting);
         if (!isSmall || isFirstSinceTaken.getAndSet(false)) {
             wake.run();
         }
@@ -60,13 +66,29 @@ final class AdminEntries {
 
     /** When waiting edits are due an entry of their own, if that is before {@code latestNanos}. */
     long dueNanos(long latestNanos) {
-        long dueNanos = isReady(large) ? takenNanos : takenNanos + QUIET_NANOS;
-        return !(isReady(small) || isReady(large)) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
+        boolean needsEntry = isReady(others) || largeHasRoom();
+        long dueNanos = needsEntry ? takenNanos : takenNanos + QUIET_NANOS;
+        return !(needsEntry || isReady(small)) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
+    }
+
+    int bulkCredit() {
+        return window.bytes(System.nanoTime());
     }
 
     /** Empty, or one command that needs an entry of its own. */
     List<Waiting> takeLarge() {
-        return take(large, 1);
+        if (isReady(others) || !largeHasRoom()) {
+            return take(others, 1);
+        }
+        List<Waiting> taken = take(large, 1);
+        for (Waiting waiting : taken) {
+            BulkWindow.Sent sent = window.send(waiting.bytes, System.nanoTime());
+            var _ = waiting.result.whenComplete((_, failure) -> {
+                window.ended(sent, failure == null, System.nanoTime());
+                wake.run();
+            });
+        }
+        return taken;
     }
 
     /** Empty unless the edits are due, or have an entry to join. */
@@ -82,7 +104,7 @@ final class AdminEntries {
 
     void refuseAll() {
         isFirstSinceTaken.set(true);
-        for (Queue<Waiting> queue : List.of(small, large)) {
+        for (Queue<Waiting> queue : List.of(small, large, others)) {
             for (Waiting next = queue.poll(); next != null; next = queue.poll()) {
                 next.result.completeExceptionally(new IOException("this replica does not lead the shard"));
             }
@@ -99,6 +121,10 @@ final class AdminEntries {
                 taken.get(i).result.complete(results.get(Math.min(i, results.size() - 1)));
             }
         }
+    }
+
+    private boolean largeHasRoom() {
+        return isReady(large) && window.hasRoomFor(large.element().bytes, System.nanoTime());
     }
 
     private boolean isReady(Queue<Waiting> queue) {

@@ -1,6 +1,5 @@
 package org.tamberlane.ledger.shard;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,9 +22,6 @@ import org.tamberlane.escrow.quorum.PendingEdit.Step;
  * brings news, so the caller wakes only when it can go on.
  */
 final class BlockingEdit implements Shard.HeldEdit {
-    /** After this long the caller is woken to say whether its command may still be sent. */
-    private static final long APPROVAL_NANOS = Duration.ofMillis(500).toNanos();
-
     private final ShardBooks books;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
@@ -40,7 +36,6 @@ final class BlockingEdit implements Shard.HeldEdit {
         final byte[] entry;
         final List<CompletableFuture<Committed>> copies = new ArrayList<>();
 
-        long approvedNanos = System.nanoTime();
         volatile @Nullable Result result;
 
         Proposal(Command command, byte[] entry) {
@@ -66,7 +61,7 @@ final class BlockingEdit implements Shard.HeldEdit {
     }
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         var made = new Proposal(command, books.encode(List.of(command)));
         record Plan(boolean mayCut, boolean recalls) {}
         Plan plan = books.withBooks(
@@ -77,15 +72,6 @@ final class BlockingEdit implements Shard.HeldEdit {
                 edit.allowLateHold(!plan.mayCut(), nowNanos);
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
-            while (made.result == null) {
-                beforeLateSend.run();
-                await(nowNanos -> {
-                    made.approvedNanos = nowNanos;
-                    if (made.result == null) {
-                        send(made);
-                    }
-                });
-            }
         } finally {
             endpoint.run(_ -> proposal = null);
             made.copies.forEach(copy -> copy.cancel(false));
@@ -115,14 +101,7 @@ final class BlockingEdit implements Shard.HeldEdit {
         long nowNanos = System.nanoTime();
         switch (edit.next(nowNanos)) {
             case WAIT -> {}
-            case SEND -> {
-                Proposal due = Objects.requireNonNull(proposal);
-                if (nowNanos - due.approvedNanos < APPROVAL_NANOS) {
-                    send(due);
-                } else {
-                    waiting.complete(null);
-                }
-            }
+            case SEND -> send(Objects.requireNonNull(proposal));
             case PROCEED -> waiting.complete(null);
             case NO_MAJORITY -> waiting.completeExceptionally(noMajority());
             case NO_COMMIT -> waiting.completeExceptionally(unavailable(lastError));

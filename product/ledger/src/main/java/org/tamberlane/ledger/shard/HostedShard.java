@@ -13,12 +13,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.HoldPlan;
@@ -65,7 +67,7 @@ public final class HostedShard implements Shard {
         this.leader = leader;
         this.peers = peers;
         this.endpoint = endpoint;
-        this.submitter = new Submitter(self, books, log, leader, peers, endpoint);
+        this.submitter = new Submitter(self, books, log, leader, peers, endpoint, new BulkCredit());
     }
 
     public ShardBooks books() {
@@ -81,12 +83,22 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         try (BlockingEdit edit = begin(HoldPlan.scopeOf(command, books.campaignNumbers()))) {
-            Result result = edit.submit(command, beforeLateSend);
+            Result result = edit.submit(command);
             edit.finish();
             return result;
         }
+    }
+
+    @Override
+    public @Nullable EditPosition position() {
+        return books.editPosition();
+    }
+
+    @Override
+    public int bulkCredit() {
+        return submitter.credit().bytes(System.nanoTime());
     }
 
     @Override
@@ -101,7 +113,7 @@ public final class HostedShard implements Shard {
                 edit.checkMajority();
                 if (!hearsLeader()) {
                     // It commits once any replica has a leader, which tells an election from a broken link.
-                    var _ = edit.submit(new EditCommand.Edit(self, List.of(CampaignWrite.read(""))), () -> {});
+                    var _ = edit.submit(new EditCommand.Edit(self, List.of(CampaignWrite.read(""))));
                     if (!hearsLeader()) {
                         throw new UnavailableException("shard " + books.shard() + ": this node can't reach the leader");
                     }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.Shard;
@@ -20,8 +21,10 @@ import org.tamberlane.books.WinRow;
 import org.tamberlane.books.WinRows;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.consensus.ReplicatedState;
 import org.tamberlane.consensus.gate.Origin;
@@ -54,6 +57,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile boolean knowsDate;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
+    private volatile @Nullable EditPosition editPosition;
     private volatile int formatToWrite = Format.NEWEST;
     private volatile long appliedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
 
@@ -145,6 +149,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
             feedPosition = books.state().feedPosition();
+            editPosition = books.state().editPosition();
             if (epoch.isEmpty()) {
                 noteEpoch();
             }
@@ -217,6 +222,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return feedPosition;
     }
 
+    @Nullable
+    EditPosition editPosition() {
+        return editPosition;
+    }
+
     boolean hasAppliedWithin(Duration time) {
         return System.nanoTime() - appliedNanos < time.toNanos();
     }
@@ -265,6 +275,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lock.lock();
         try {
             books = replacement;
+            editPosition = books.state().editPosition();
             campaignNumbers = books.state().campaignNumbers();
             books.state().timeline().terms().requireFit(shards);
             knowsDate = books.reports().wallMillis() > 0;

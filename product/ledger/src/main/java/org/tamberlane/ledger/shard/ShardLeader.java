@@ -130,6 +130,10 @@ public final class ShardLeader {
         return adminEntries.submit(command, bytes);
     }
 
+    int bulkCredit() {
+        return adminEntries.bulkCredit();
+    }
+
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */
     void report(TimeCommand.WallTime time) {
         wallTimeByReplica.put(time.replica(), time);

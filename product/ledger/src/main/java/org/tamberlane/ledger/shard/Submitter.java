@@ -24,13 +24,20 @@ record Submitter(
         ReplicatedLog<List<Result>> log,
         ShardLeader leader,
         Peers peers,
-        ShardEndpoint endpoint) {
+        ShardEndpoint endpoint,
+        BulkCredit credit) {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
     /**
      * Tries once, through another follower if need be, and never waits. After a failure the command may still commit.
      * Cancelling the result gives up on the answer.
      */
     CompletableFuture<Committed> submitOnce(Command command, byte[] entry) {
+        CompletableFuture<Committed> committed = send(command, entry);
+        var _ = committed.thenAccept(answer -> credit.grant(answer.bulkCredit(), System.nanoTime()));
+        return committed;
+    }
+
+    private CompletableFuture<Committed> send(Command command, byte[] entry) {
         String leaderName = endpoint.leaderInReach();
         if (self.equals(leaderName)) {
             return commitHere(command, entry.length);
@@ -76,8 +83,10 @@ record Submitter(
     private CompletableFuture<Committed> commitHere(Command command, int bytes) {
         if (command instanceof TimeCommand.WallTime time) {
             leader.report(time);
-            return CompletableFuture.completedFuture(new Committed(Result.DONE, books.feedPosition()));
+            return CompletableFuture.completedFuture(
+                    new Committed(Result.DONE, books.feedPosition(), leader.bulkCredit()));
         }
-        return leader.submit(command, bytes).thenApply(result -> new Committed(result, books.feedPosition()));
+        return leader.submit(command, bytes)
+                .thenApply(result -> new Committed(result, books.feedPosition(), leader.bulkCredit()));
     }
 }

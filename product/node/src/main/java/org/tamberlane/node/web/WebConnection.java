@@ -63,6 +63,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     /** More than a TLS record. Heads of this size can take half a megabyte a connection, so only some may send them. */
     private static final int LARGE_BYTES = 20 << 10;
 
+    /** A client that shuts its sending half does so at once, where one that gives up has first waited. */
+    private static final Duration HALF_CLOSE = Duration.ofMillis(100);
+
     /** What the client has sent. */
     sealed interface Part {
         /** Roughly. */
@@ -98,6 +101,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
 
     private boolean ended;
     private boolean timedOut;
+    private long requestEndNanos;
+    private volatile boolean closedWithRequest;
     private volatile boolean isEditor;
     private volatile boolean isInKeyedCall;
     private volatile long restedNanos = System.nanoTime();
@@ -161,7 +166,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     }
 
     private void gather(byte[] bytes, boolean isLast) {
-        if (!isLast) {
+        if (isLast) {
+            requestEndNanos = System.nanoTime();
+        } else {
             shared.turns().onBulk();
         }
         if (chunks == null && (isLast || bytes.length >= PIECE_BYTES / 8)) {
@@ -197,6 +204,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            closedWithRequest = System.nanoTime() - requestEndNanos < HALF_CLOSE.toNanos();
             offer(new End(false));
         }
     }
@@ -290,6 +298,10 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
         boolean hasLeft = left.join();
         channel.closeFuture().removeListener(closed);
         return hasLeft;
+    }
+
+    boolean closedWithRequest() {
+        return closedWithRequest && channel.isActive();
     }
 
     /** For the first request, when the port began on its queue. For a later one, now. */

@@ -106,6 +106,11 @@ public final class WebRequest {
         return connection.hasClientLeft();
     }
 
+    /** Whether the client's close came along with the request, as it does from one that shuts its half and then waits. */
+    public boolean closedWithRequest() {
+        return connection.closedWithRequest();
+    }
+
     /** How long it may have waited since this node could first have seen it, behind other connections too. */
     public long ageNanos() {
         return System.nanoTime() - queuedNanos;
