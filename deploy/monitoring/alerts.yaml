@@ -126,7 +126,7 @@ groups:
         annotations:
           summary: "Over 5% of the wins from {{ $labels.exchange }} have no readable price, and are charged at the bid."
       - alert: WinsRefused
-        expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved"}[10m])) > 0
+        expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved|malformed"}[10m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Win notices are being refused as {{ $labels.outcome }}."

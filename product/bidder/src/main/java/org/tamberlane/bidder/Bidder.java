@@ -74,7 +74,7 @@ final class Bidder implements Service {
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
-        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener::isStuck).addTo(node);
+        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node);
         addGauges(meters);
         Reporter.startForBidder(node, matches, uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);
@@ -83,7 +83,7 @@ final class Bidder implements Service {
                 node.self().listenOn(listener.address().getPort()),
                 listener.guard()
                         .map(kind -> kind == Kind.IO_URING ? "the kernel (io_uring)" : "the kernel (AIO)")
-                        .orElse("a last look at the clock (no io_uring or AIO)"));
+                        .orElse("nothing, since neither io_uring nor AIO is allowed, so it will not bid"));
     }
 
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
@@ -97,6 +97,7 @@ final class Bidder implements Service {
                 HttpListener.MAX_CONNECTIONS,
                 Auctioneer.MAX_BODY_BYTES,
                 template.idleTimeout(),
+                template.maxConnectionAge(),
                 template.kernelGuard());
     }
 

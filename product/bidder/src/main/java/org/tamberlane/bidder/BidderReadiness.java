@@ -2,34 +2,48 @@ package org.tamberlane.bidder;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.escrow.notice.NoticeCommitter;
+import org.tamberlane.http.HttpListener;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;
 
 /**
- * A bidder's checks. A load balancer answers 503 itself once every bidder fails one, so {@code bids} and {@code
+ * A bidder's checks. A load balancer may refuse connections once every bidder fails one, so {@code bids} and {@code
  * notices} fail only where another bidder may do better, and not for what befalls the whole fleet.
  */
 record BidderReadiness(
-        FleetConfig fleet, Uplink uplink, BooleanSupplier isLoaded, WarmUp warmUp, BooleanSupplier isStuck) {
+        FleetConfig fleet, Uplink uplink, BooleanSupplier isLoaded, WarmUp warmUp, HttpListener listener) {
     /** Wins go straight to the disk well before this, so it is not keeping up. */
     private static final int DISK_IS_BEHIND_AT = NoticeCommitter.SPOOL_WINS_AT * 3 / 2;
+
+    private static final long LOOK_MILLIS = 200;
 
     void addTo(Node<?> node) {
         node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids));
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
+        Runnable tellListener = () -> listener.setReady(
+                node.readiness().passes("bids") && node.readiness().passes("notices"));
+        // Not on the thread of the links, since the checks fail when that is stuck.
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().name("readiness").factory())
+                .scheduleWithFixedDelay(tellListener, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private Optional<String> whyNoAnswers() {
-        return isStuck.getAsBoolean() ? Optional.of("a thread that serves the bid port is stuck") : Optional.empty();
+        return listener.isStuck() ? Optional.of("a thread that serves the bid port is stuck") : Optional.empty();
     }
 
     private Optional<String> whyNoBids() {
+        if (listener.guard().isEmpty()) {
+            return Optional.of("the kernel allows neither io_uring nor AIO, so nothing could stop a late bid");
+        }
         boolean loaded = isLoaded.getAsBoolean();
         if (uplink.shardsWithPermit() == 0 && !(loaded && isFleetPaused())) {
             return Optional.of("no permit from the ledger");

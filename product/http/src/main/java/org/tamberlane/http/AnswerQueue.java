@@ -7,7 +7,9 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.http.Places.Place;
 import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.Refusal;
 import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.socket.ClientSocket;
 
@@ -25,6 +27,14 @@ final class AnswerQueue implements Responder {
         NOWHERE
     }
 
+    private enum State {
+        OPEN,
+        /** The newest request's answer will be the last, unless another request comes before it is sent. */
+        RETIRING,
+        /** It takes no more answers. Those in it are still sent. */
+        ENDED
+    }
+
     private final Connection connection;
     private final ClientSocket socket;
 
@@ -33,8 +43,7 @@ final class AnswerQueue implements Responder {
     private int waiting;
     private int postponedBytes;
 
-    /** It takes no more answers. Those in it are still sent. */
-    private boolean ended;
+    private State state = State.OPEN;
 
     // Of the request being handled.
     private @Nullable Request request;
@@ -49,10 +58,26 @@ final class AnswerQueue implements Responder {
 
     /** Makes ready for the next request's answer, and returns whether the client will hear it. */
     boolean next(boolean isLast) {
-        route = ended || socket.hasOutputEnded() ? Route.NOWHERE : waiting > 0 ? Route.QUEUE : Route.OUTBOX;
+        if (state == State.RETIRING && lastWaiting != null) {
+            lastWaiting.last = false;
+            state = State.OPEN;
+        }
+        route = hasEnded() || socket.hasOutputEnded() ? Route.NOWHERE : waiting > 0 ? Route.QUEUE : Route.OUTBOX;
         last = isLast;
-        ended |= isLast;
+        state = isLast ? State.ENDED : state;
         return route != Route.NOWHERE;
+    }
+
+    /** After {@link #next}, has that answer ask the client to go. */
+    void retire() {
+        if (state == State.OPEN) {
+            state = State.RETIRING;
+            last = true;
+        }
+    }
+
+    void end() {
+        state = State.ENDED;
     }
 
     /** Call {@link #next} first. */
@@ -79,10 +104,27 @@ final class AnswerQueue implements Responder {
             send(e.refusal().answer());
             return Kind.URGENT; // Only their bodies are opened.
         } catch (RuntimeException e) {
-            LOG.error("Failed to serve a request", e);
-            connection.cut();
+            return fail(e);
+        }
+    }
+
+    /** Call {@link #next} first. */
+    Kind refuse(@Nullable RefusedLine line, Refusal refusal) {
+        if (line == null) {
+            send(refusal.answer());
             return Kind.KEYLESS;
         }
+        try {
+            return worker().handler.handleRefused(line, refusal.answer(), this);
+        } catch (RuntimeException e) {
+            return fail(e);
+        }
+    }
+
+    private Kind fail(RuntimeException cause) {
+        LOG.error("Failed to serve a request", cause);
+        connection.cut();
+        return Kind.KEYLESS;
     }
 
     /** Answers the requests that no longer wait for an earlier one. */
@@ -105,7 +147,7 @@ final class AnswerQueue implements Responder {
     }
 
     boolean hasEnded() {
-        return ended;
+        return state != State.OPEN;
     }
 
     boolean isEmpty() {
@@ -123,6 +165,11 @@ final class AnswerQueue implements Responder {
     @Override
     public long arrivalNanos() {
         return arrivalNanos;
+    }
+
+    @Override
+    public long roundTripNanos() {
+        return socket.roundTripNanos();
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Refusal;
 import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.http.socket.ClientSocket;
@@ -23,12 +24,14 @@ final class Connection {
     private static final int FIRST_READ_BYTES = 4 * 1024;
     private static final int PATIENT_READ_BYTES = 16 * 1024;
     private static final int MOST_UNSENT_BYTES = 64 * 1024;
-    /** Input that comes after a socket is cut resets the connection, which can destroy the last answer. */
-    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** How long input is still read after the output has ended. It may have been on its way, and would draw a reset. */
+    static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A connection only moves down this list. */
     private enum Life {
         OPEN,
+        /** Its output has ended, and its client has a moment to end too. */
+        LINGERING,
         /** Only what has already arrived is still read. */
         CUT,
         CLOSED
@@ -48,6 +51,7 @@ final class Connection {
     final AnswerQueue answers;
     final Traffic traffic = new Traffic();
     final long openedNanos = System.nanoTime();
+    private final long lifeNanos;
     private Worker worker;
 
     /** Present while a request is unfinished. */
@@ -67,6 +71,7 @@ final class Connection {
         this.worker = worker;
         this.socket = socket;
         answers = new AnswerQueue(this, socket);
+        lifeNanos = worker.retirement.drawLifeNanos();
         cutAtNanos = openedNanos + worker.idleNanos;
     }
 
@@ -115,7 +120,13 @@ final class Connection {
         traffic.startRead(to - from);
         int handled = 0;
         for (Request next; (next = peek(requests)) != null; requests.advance(), handled++) {
+            if (handled > 0 || !answers.isEmpty()) {
+                traffic.sawPipelining();
+            }
             startAnswer(next.closes() || (worker.isDraining() && !requests.hasMore()));
+            if (isDueToRetire() && !requests.hasMore()) {
+                answers.retire();
+            }
             Kind kind = answers.handle(next, unfinishedSinceNanos);
             unfinishedSinceNanos = socket.arrivalNanos();
             worker.rations.count(kind);
@@ -137,6 +148,11 @@ final class Connection {
         }
     }
 
+    /** A client that pipelines stays, since the requests that cross a last answer would get none. */
+    private boolean isDueToRetire() {
+        return !traffic.pipelines() && worker.retirement.isDue(openedNanos, lifeNanos, socket.arrivalNanos());
+    }
+
     private boolean startsUrgent(RequestReader requests) {
         peek(requests);
         Request head = requests.peekHead();
@@ -148,11 +164,16 @@ final class Connection {
             try {
                 return requests.peek();
             } catch (RefusedException e) {
-                startAnswer(true);
-                answers.send(e.refusal().answer());
-                traffic.sawRefusal();
+                refuse(e.line(), e.refusal());
             }
         }
+    }
+
+    private void refuse(@Nullable RefusedLine line, Refusal refusal) {
+        startAnswer(true);
+        Kind kind = answers.refuse(line, refusal);
+        worker.rations.count(kind);
+        traffic.sawRequest(kind);
     }
 
     private void startAnswer(boolean isLast) {
@@ -182,10 +203,7 @@ final class Connection {
         }
         boolean answered = socket.hasOutputEnded() || (answers.isEmpty() && socket.unsentBytes() == 0);
         if (answered && socket.hasInputEnded() && lastRead != LastRead.PUT_OFF) {
-            life = Life.CLOSED;
-            countHeld();
-            socket.unwatch();
-            worker.closeLater(this);
+            close();
             return;
         }
         if (reader != null && socket.hasOutputEnded()) {
@@ -194,10 +212,22 @@ final class Connection {
         }
         countHeld();
         if (answers.hasEnded() && answered && !socket.hasOutputEnded()) {
+            life = Life.LINGERING;
             socket.endOutput();
             cutAtNanos = System.nanoTime() + LINGER_NANOS;
         }
         socket.watchChanges(!setAside && wantsInput());
+    }
+
+    private void close() {
+        life = Life.CLOSED;
+        if (reader != null) {
+            answers.end();
+            refuse(reader.unfinishedLine(), Refusal.MALFORMED);
+        }
+        countHeld();
+        socket.unwatch();
+        worker.closeLater(this);
     }
 
     private void countHeld() {
@@ -258,10 +288,21 @@ final class Connection {
         cut();
     }
 
-    void cutIfIdle(long nowNanos) {
+    void endIfIdle(long nowNanos) {
         socket.sendUnsent();
         if (nowNanos - cutAtNanos > 0 && !setAside && (answers.isEmpty() || socket.hasOutputEnded())) {
-            cut();
+            if (socket.hasOutputEnded() || socket.unsentBytes() > 0) {
+                cut();
+            } else {
+                answers.end();
+            }
+        }
+    }
+
+    /** A request that has begun to arrive is left to get the last answer. */
+    void endIfBetweenRequests() {
+        if (reader == null) {
+            answers.end();
         }
     }
 

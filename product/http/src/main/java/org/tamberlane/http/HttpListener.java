@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tamberlane.http.linux.DeadlineGuard;
@@ -24,12 +25,15 @@ public final class HttpListener implements AutoCloseable {
     /** Far longer than a round of requests takes. */
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     public static final int MAX_CONNECTIONS = 50_000;
 
     private final Acceptor acceptor;
     private final Thread acceptThread;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Balance balance;
+    private final Retirement retirement;
     /** Empty without TLS. */
     private final List<HandshakeLoop> handshakeLoops;
 
@@ -45,9 +49,10 @@ public final class HttpListener implements AutoCloseable {
                 this::place);
         Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
         balance = new Balance(settings.threads(), System.nanoTime());
+        retirement = new Retirement(settings.maxConnectionAge());
         var heldBytes = new AtomicLong();
         for (int i = 0; i < settings.threads(); i++) {
-            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i), heldBytes));
+            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i), retirement, heldBytes));
         }
         int loops = settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2);
         handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve))
@@ -90,7 +95,7 @@ public final class HttpListener implements AutoCloseable {
         return acceptor.openSockets();
     }
 
-    /** How the kernel keeps late responses from being sent. Empty if some worker has only a last look at the clock. */
+    /** How the kernel keeps late responses from being sent. Empty if some worker has no way, and so sends none that has a deadline. */
     public Optional<DeadlineGuard.Kind> guard() {
         return guards.contains(Optional.empty())
                 ? Optional.empty()
@@ -106,6 +111,11 @@ public final class HttpListener implements AutoCloseable {
                         .anyMatch(pulse -> pulse.hasStoppedFor(STUCK_NANOS));
     }
 
+    /** While it is not ready, it asks its clients to open new connections, which a load balancer can send elsewhere. */
+    public void setReady(boolean ready) {
+        retirement.setReady(ready);
+    }
+
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */
     public void drain() {
         draining = true;
@@ -114,12 +124,20 @@ public final class HttpListener implements AutoCloseable {
         workers.forEach(Worker::drain);
     }
 
-    /** Every request that has arrived whole is handled before this returns, though it may not be answered. */
+    /**
+     * Every request that has arrived whole is handled before this returns, though it may not be answered. So is one that was
+     * on its way.
+     */
     @Override
     public void close() {
         if (!closed) {
             closed = true;
             drain();
+            workers.forEach(Worker::endQuietConnections);
+            long untilNanos = System.nanoTime() + Connection.LINGER_NANOS;
+            while (connections() > 0 && System.nanoTime() - untilNanos < 0) {
+                LockSupport.parkNanos(CLOSE_POLL_NANOS);
+            }
             handshakeLoops.forEach(HandshakeLoop::close);
             workers.forEach(Worker::close);
         }

@@ -11,6 +11,7 @@ import org.tamberlane.http.tls.TlsServer;
  * @param maxConnections lowered to three quarters of the limit on files
  * @param maxBodyBytes applies both before and after decompression
  * @param idleTimeout closes a connection that has completed no request for this long
+ * @param maxConnectionAge asks the client of an older connection to open another
  * @param ioUring whether the timer that enforces deadlines may be that of io_uring
  */
 public record ListenerSettings(
@@ -20,4 +21,5 @@ public record ListenerSettings(
         int maxConnections,
         int maxBodyBytes,
         Duration idleTimeout,
+        Duration maxConnectionAge,
         boolean ioUring) {}

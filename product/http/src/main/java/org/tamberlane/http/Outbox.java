@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.JsonResponseEncoder;
 import org.tamberlane.http.socket.ClientSocket;
+import org.tamberlane.http.tls.Records;
 
 /**
  * One worker's answers that are encoded but not yet sent. Those that follow each other for one socket leave in one send,
@@ -17,6 +18,7 @@ final class Outbox {
     /** What an empty socket can be expected to take at once. */
     private static final int FULL_BYTES = 32 * 1024;
 
+    private static final int SHORTEST_ANSWER_BYTES = Answer.CONTINUE.bytes(false).length;
     private static final int MOST_ENTRIES = 256;
     /** Far longer than a send takes. */
     private static final long STALL_NANOS = 200_000;
@@ -116,15 +118,22 @@ final class Outbox {
     }
 
     private void sendRun(int first, int end) {
-        if (sendTogether(first, end)) {
+        if (recordsOf(first, end) <= SHORTEST_ANSWER_BYTES && sendTogether(first, end)) {
             return;
         }
         for (int i = first; i < end; i++) {
             if (!sendTogether(i, i + 1)) {
-                byte[] noBid = Answer.NO_CONTENT.bytes(entries[i].last);
+                int records = recordsOf(i, i + 1);
+                Answer answer = records > SHORTEST_ANSWER_BYTES ? Answer.paddedNoContent(records) : Answer.NO_CONTENT;
+                byte[] noBid = answer.bytes(entries[i].last);
                 entries[i].socket.send(noBid, 0, noBid.length);
             }
         }
+    }
+
+    /** How many TLS records they would take. What is sent in their place must put a byte into each. */
+    private int recordsOf(int first, int end) {
+        return Math.ceilDiv(entries[end - 1].end - entries[first].start, Records.MOST_PLAIN_BYTES);
     }
 
     /** Returns false if they have a deadline and were not sent. */

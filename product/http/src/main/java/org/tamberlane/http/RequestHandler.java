@@ -1,6 +1,8 @@
 package org.tamberlane.http;
 
+import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 
 /** Serves the requests of one worker, on that worker's thread. */
@@ -20,6 +22,9 @@ public interface RequestHandler {
      * arrived whole comes here, even if its client can no longer be answered.
      */
     Kind handle(Request request, Responder responder) throws RefusedException;
+
+    /** Must answer or defer a request that could not be read, or that never ended. It may act on the line alone. */
+    Kind handleRefused(RefusedLine line, Answer refusal, Responder responder);
 
     /** What a request is, by its head alone. */
     Kind kindOf(Request head);

@@ -4,8 +4,11 @@ import org.tamberlane.http.framing.Answer;
 
 /** Answers the request being handled. Answers leave in the order of their requests. Times are {@code nanoTime}s. */
 public interface Responder {
-    /** The earliest moment at which the request's first byte can have reached this machine, or a load balancer that stamped it. */
+    /** The earliest moment at which the request's first byte can have reached this machine, or a proxy that stamped it. */
     long arrivalNanos();
+
+    /** The shortest of late between this machine and the client, or zero if the kernel does not know. */
+    long roundTripNanos();
 
     /** Says how long after its arrival this request had to be answered, which bounds the worker's naps. */
     void allow(long nanos);

@@ -17,6 +17,8 @@ final class Traffic {
     /** Its last requests had no deadline. A bid connection may carry a notice now and then. */
     private boolean patient;
 
+    private boolean pipelines;
+
     /** Read since it last showed a key. */
     private long keylessBytes;
 
@@ -41,8 +43,13 @@ final class Traffic {
         }
     }
 
-    void sawRefusal() {
-        headKind = null;
+    /** A request came before the one ahead of it was answered. */
+    void sawPipelining() {
+        pipelines = true;
+    }
+
+    boolean pipelines() {
+        return pipelines;
     }
 
     boolean hasSeenHead() {

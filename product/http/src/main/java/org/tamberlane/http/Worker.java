@@ -53,6 +53,7 @@ final class Worker {
     final Gathering gathering = new Gathering(System.nanoTime());
     final RequestHandler handler;
     final Outbox outbox;
+    final Retirement retirement;
     final long idleNanos;
 
     private final ListenerSettings settings;
@@ -93,10 +94,12 @@ final class Worker {
             Function<Answers, RequestHandler> handlers,
             List<Worker> all,
             BusyMeter busy,
+            Retirement retirement,
             AtomicLong heldByAll) {
         this.heldByAll = heldByAll;
         this.all = all;
         this.busy = busy;
+        this.retirement = retirement;
         this.settings = settings;
         idleNanos = settings.idleTimeout().toNanos();
         mostHeldBytes = Math.max(HELD_BYTES / settings.threads(), 4L * settings.maxBodyBytes());
@@ -199,7 +202,7 @@ final class Worker {
         }
         if (nowNanos - sweepNanos >= 0) {
             sweepNanos = nowNanos + Math.min(TimeUnit.SECONDS.toNanos(1), idleNanos / 2);
-            cutIdle();
+            endIdle();
         }
     }
 
@@ -329,11 +332,11 @@ final class Worker {
         return heldBytes > shareBytes && heldByAll.get() > shareBytes * settings.threads();
     }
 
-    private void cutIdle() {
+    private void endIdle() {
         for (Connection each : byFd) {
             if (each != null) {
                 // By the poll clock, so that a pause does not cut connections whose requests are waiting.
-                each.cutIfIdle(sockets.clock.emptyAtNanos());
+                each.endIfIdle(sockets.clock.emptyAtNanos());
                 each.settle();
             }
         }
@@ -393,6 +396,16 @@ final class Worker {
     /** Has each client go elsewhere after its next answer. Once this returns, it hands no more connections to other workers. */
     void drain() {
         CompletableFuture.runAsync(() -> draining = true, this::execute).join();
+    }
+
+    /** After {@link #drain}, tells the clients that have sent nothing since. */
+    void endQuietConnections() {
+        execute(() -> {
+            for (Connection each : connections()) {
+                each.endIfBetweenRequests();
+                each.settle();
+            }
+        });
     }
 
     /** Sends the answers that have been given, handles every request that has arrived, and ends. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.http.framing.RefusedLine;
 
 /** However a connection ends, every request that has arrived whole reaches the handler. */
 @ParameterizedClass(name = "https {0}, kernel guard {1}")
@@ -125,6 +126,53 @@ class ConnectionEndTest extends ListenerRig {
         assertThat(client.send(echo("a")).read().head()).contains("Connection: close");
         client.send(WIN.repeat(WINS));
         await(() -> wins.get() == WINS);
+    }
+
+    @Test
+    void aWinCrossesTheEndOfAnIdleConnection() throws Exception {
+        listener.close();
+        listener = start(Duration.ofSeconds(1));
+        RawClient client = established();
+        sendAcrossTheEnd(client);
+        await(() -> wins.get() == 1);
+    }
+
+    @Test
+    void aWinCrossesTheEndOfTheListener() throws Exception {
+        RawClient client = established();
+        Thread closer = Thread.ofPlatform().start(listener::close);
+        sendAcrossTheEnd(client);
+        closer.join();
+        assertThat(wins).hasValue(1);
+    }
+
+    private void sendAcrossTheEnd(RawClient client) throws Exception {
+        tcpSockets.getLast().getInputStream().readAllBytes(); // Below TLS, which has not heard of the end.
+        client.send(WIN);
+    }
+
+    @Test
+    void theLineOfARequestThatIsRefusedOrCutShortIsTold() throws Exception {
+        String line = "POST /win?a HTTP/1.1\r\n";
+        for (String rest : List.of(
+                "Content-Length: x\r\n\r\n",
+                "Content-Length: 9\r\n\r\nshort",
+                "Cookie: " + "x".repeat(100_000) + "\r\n\r\n",
+                "Host")) {
+            connect().send(line + rest);
+            tcpSockets.getLast().shutdownOutput();
+            assertThat(refusedLines.take()).isEqualTo(new RefusedLine("/win?a", true));
+        }
+        await(() -> listener.connections() == 0);
+        assertThat(refusedLines).isEmpty();
+    }
+
+    @Test
+    void theLinesBehindARequestOfDoubtfulLengthAreToldButNotAnswered() throws Exception {
+        RawClient client = connect().send("POST /gone HTTP/1.1\r\nContent-Length: x\r\n\r\n{}" + post("/win", "", ""));
+        assertThat(client.read().status()).isEqualTo(400);
+        assertThat(client.isClosedByServer()).isTrue();
+        assertThat(refusedLines).map(RefusedLine::target).containsExactly("/gone", "/win");
     }
 
     @Test

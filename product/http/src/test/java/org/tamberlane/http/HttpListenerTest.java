@@ -560,6 +560,77 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void anOldConnectionEndsWithItsNextAnswerUnlessItsClientPipelines() throws Exception {
+        listener.close();
+        maxAge = Duration.ofSeconds(1);
+        listener = start(Duration.ofMinutes(1));
+        RawClient pipelining = connect().send(echo("a") + echo("b"));
+        assertThat(pipelining.read().body() + pipelining.read().body()).isEqualTo("ab");
+        long openedNanos = System.nanoTime();
+        RawClient client = connect();
+
+        while (!client.send(echo("a")).read().head().contains("Connection: close")) {
+            sleep(Duration.ofMillis(20));
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - openedNanos)).isGreaterThan(maxAge.dividedBy(2));
+        assertThat(client.isClosedByServer()).isTrue();
+        sleep(maxAge.dividedBy(2));
+        assertThat(pipelining.send(echo("c")).read().head()).doesNotContain("Connection: close");
+    }
+
+    @Test
+    void anUnreadyListenerSendsItsClientsAwayButNotThoseWhoComeBack() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().head()).doesNotContain("Connection: close");
+        listener.setReady(false);
+        assertThat(client.send(echo("a")).read().head()).contains("200 OK", "Connection: close");
+        assertThat(connect().send(echo("a")).read().head()).doesNotContain("Connection: close");
+    }
+
+    @Test
+    void aClientThatStartsToPipelineAsItIsSentAwayGetsAllItsAnswers() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        listener.setReady(false);
+        client.send(post("/defer", "", ""));
+        Consumer<Answer> first = deferred.take();
+        client.send(post("/defer", "", ""));
+        deferred.take().accept(GONE);
+        first.accept(Answer.NO_CONTENT);
+
+        assertThat(client.read().head()).contains("204").doesNotContain("Connection: close");
+        assertThat(client.read().status()).isEqualTo(410);
+    }
+
+    @Test
+    void takesUntidyCodingsAndGzipThatNoHeaderNames() throws Exception {
+        RawClient client = connect();
+        for (String coding : List.of("identity, gzip", "GZIP ,", "gzip; charset=UTF-8", "utf-8,x-gzip", "UTF-8", "")) {
+            String header = coding.isEmpty() ? "" : "Content-Encoding: " + coding + "\r\n";
+            assertThat(client.send(post("/echo/60000", header, gzip("a"))).read().body()).isEqualTo("a");
+        }
+        assertThat(client.send(post("/echo/60000", "Content-Encoding: UTF-8\r\n", "a")).read().body()).isEqualTo("a");
+        assertThat(client.send(post("/echo/60000", "Content-Encoding: gzip, br\r\n", gzip("a"))).read().status()).isEqualTo(415);
+    }
+
+    @Test
+    void takesALargeHeadAndALengthThatIsRepeated() throws Exception {
+        String headers = "Cookie: " + "x".repeat(60_000) + "\r\nContent-Length: 1\r\n";
+        assertThat(connect().send(post("/echo/60000", headers, "a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void aLargeResponseThatIsCancelledAfterEncryptionIsANoBid() throws Exception {
+        assumeTrue(https);
+        RawClient client = connect();
+        // The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it.
+        for (int micros = 0; micros < 4_000; micros += 50) {
+            assertThat(client.send(post("/hurry?" + micros, "", "")).read().status()).isIn(200, 204);
+        }
+    }
+
+    @Test
     void closesAConnectionThatCompletesNoRequest() throws Exception {
         listener.close();
         listener = start(Duration.ofSeconds(1));

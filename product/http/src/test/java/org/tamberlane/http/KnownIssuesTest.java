@@ -16,14 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class KnownIssuesTest extends ListenerRig {
     @Test
-    void aWinBehindARequestOfDoubtfulLengthIsTaken() throws Exception {
-        RawClient client = connect().send("POST /gone HTTP/1.1\r\nContent-Length: x\r\n\r\n" + post("/win", "", ""));
-        assertThat(client.read().status()).isEqualTo(400);
-        listener.close();
-        expectToFail(() -> assertThat(wins).hasValue(1));
-    }
-
-    @Test
     void aBidThatTheKernelHasTakenDoesNotLeaveLate() throws Exception {
         int deadlineMillis = 10 * SHORT_DEADLINE_MILLIS;
         String large = "x".repeat(250_000);

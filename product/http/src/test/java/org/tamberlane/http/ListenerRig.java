@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.tls.TlsServer;
 
@@ -40,6 +41,7 @@ import org.tamberlane.http.tls.TlsServer;
 abstract class ListenerRig {
     static final int MAX_BODY_BYTES = 8 << 20;
     static final int SHORT_DEADLINE_MILLIS = 200;
+    static final byte[] MEGABYTE = new byte[1 << 20];
     static final Answer GONE = Answer.error(410, "gone");
     static final Answer LARGE = Answer.error(410, "x".repeat(MAX_BODY_BYTES));
 
@@ -58,11 +60,13 @@ abstract class ListenerRig {
     final Set<Thread> workers = ConcurrentHashMap.newKeySet();
     final BlockingQueue<Long> backlogs = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> bodyLengths = new LinkedBlockingQueue<>();
+    final BlockingQueue<RefusedLine> refusedLines = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     volatile boolean patientMustWait;
     int threads = 1;
+    Duration maxAge = Duration.ofDays(1);
     int maxConnections = HttpListener.MAX_CONNECTIONS;
     HttpListener listener;
     boolean splitsWrites;
@@ -124,6 +128,10 @@ abstract class ListenerRig {
                     responder.send(LARGE);
                     outcomes.add(true);
                 }
+                case "/hurry" -> {
+                    long micros = Long.parseLong(request.target().substring("/hurry?".length()));
+                    responder.sendBefore(System.nanoTime() + 1_000 * micros, MEGABYTE, MEGABYTE.length, 0);
+                }
                 case "/count" -> {
                     patientCounts.add(patientHandled.get());
                     responder.send(Answer.NO_CONTENT);
@@ -136,6 +144,13 @@ abstract class ListenerRig {
                 default -> echo(request, responder);
             }
             return Kind.URGENT;
+        }
+
+        @Override
+        public Kind handleRefused(RefusedLine line, Answer refusal, Responder responder) {
+            refusedLines.add(line);
+            responder.send(refusal);
+            return Kind.KEYLESS;
         }
 
         private void echo(Request request, Responder responder) throws RefusedException {
@@ -208,7 +223,7 @@ abstract class ListenerRig {
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
-                new ListenerSettings(address, tls, threads, maxConnections, MAX_BODY_BYTES, idleTimeout, kernelGuard),
+                new ListenerSettings(address, tls, threads, maxConnections, MAX_BODY_BYTES, idleTimeout, maxAge, kernelGuard),
                 Handler::new);
     }
 

@@ -26,6 +26,10 @@ public final class Readiness {
         return draining;
     }
 
+    public boolean passes(String name) {
+        return whyNotReady(name).isEmpty();
+    }
+
     /** Each failing check's name and reason. */
     public List<String> problems() {
         return names().stream()

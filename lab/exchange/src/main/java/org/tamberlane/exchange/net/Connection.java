@@ -149,6 +149,10 @@ final class Connection implements Sockets.Listener {
                 call.writtenMicros = kernelMicros - Math.max(0, sockets.drainedMicros() - call.writtenMicros);
             }
             call.answered(head, bytes, kernelMicros);
+            if (head.last()) {
+                close(Event.BROKEN);
+                return;
+            }
             pool.answered(this);
             position = head.bodyEnd();
         }

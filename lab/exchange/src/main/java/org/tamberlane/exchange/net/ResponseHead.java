@@ -4,10 +4,11 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Where an HTTP/1.1 response's body lies. Bidders state its length, so chunks are not understood. */
-public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipped) {
-    static final ResponseHead INVALID = new ResponseHead(-1, 0, 0, false);
+public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipped, boolean last) {
+    static final ResponseHead INVALID = new ResponseHead(-1, 0, 0, false, true);
 
     private static final int MAX_BYTES = 1 << 24;
+    private static final String CONNECTION = "\r\nconnection:";
     private static final String CONTENT_LENGTH = "\r\ncontent-length:";
     private static final String CONTENT_ENCODING = "\r\ncontent-encoding:";
 
@@ -30,7 +31,7 @@ public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipp
             boolean gzipped = length > 0 && field(head, CONTENT_ENCODING).equals("gzip");
             return length < 0 || length > MAX_BYTES
                     ? INVALID
-                    : new ResponseHead(status, bodyStart, bodyStart + length, gzipped);
+                    : new ResponseHead(status, bodyStart, bodyStart + length, gzipped, field(head, CONNECTION).equalsIgnoreCase("close"));
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
             return INVALID;
         }

@@ -170,8 +170,9 @@ public final class BidLoop {
         } else {
             record(call, after, status, null);
         }
-        if (random.nextInt(200) == 0) {
-            call.channel.close(); // so that some requests wait in the accept queue
+        // Some are closed unasked, so that requests wait in the accept queue.
+        if (random.nextInt(200) == 0 || text.contains("\r\nConnection: close\r\n")) {
+            call.channel.close();
         } else {
             idle.addLast(call.channel);
         }

@@ -83,7 +83,11 @@ final class NoticeLine {
                 }
                 head.append(new String(bytes, 0, count, ISO_8859_1));
             }
-            idle.addFirst(socket);
+            if (head.indexOf("\r\nConnection: close\r\n") < 0) {
+                idle.addFirst(socket);
+            } else {
+                socket.close();
+            }
             return Integer.parseInt(head.substring(9, 12));
         } catch (IOException unanswered) {
             for (Socket stale = socket; stale != null; stale = idle.pollFirst()) {

@@ -79,7 +79,8 @@ public final class BidEndpoint {
         long nowNanos = System.nanoTime();
         long allowedNanos = exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         responder.allow(allowedNanos);
-        long deadlineNanos = responder.arrivalNanos() + allowedNanos;
+        long deadlineNanos =
+                responder.arrivalNanos() + allowedNanos - exchange.detourNanos(responder.roundTripNanos());
         if (nowNanos - deadlineNanos >= 0) {
             decline(Decline.DEADLINE, responder, meters);
             return;

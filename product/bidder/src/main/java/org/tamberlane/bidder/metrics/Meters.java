@@ -18,6 +18,7 @@ import org.tamberlane.escrow.notice.NoticeOutcome;
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */
 public final class Meters {
     private static final String PREFIX = "tamberlane_bidder_";
+    private static final String MALFORMED = "malformed";
 
     final Counter requests;
     final Counter bids;
@@ -53,6 +54,7 @@ public final class Meters {
     }
 
     private List<CounterDataPoint> outcomesOf(String kind) {
+        notices.initLabelValues(kind, MALFORMED);
         return Stream.of(NoticeOutcome.values())
                 .map(outcome -> notices.labelValues(kind, label(outcome)))
                 .toList();
@@ -66,6 +68,10 @@ public final class Meters {
         (kind.equals(NoticeUrls.WIN) ? winOutcomes : lossOutcomes)
                 .get(outcome.ordinal())
                 .inc();
+    }
+
+    public void countMalformedNotice(String kind) {
+        notices.labelValues(kind, MALFORMED).inc();
     }
 
     public void gauge(String name, String help, DoubleSupplier value) {

@@ -205,6 +205,7 @@ public final class Rehearsal {
                         HttpListener.MAX_CONNECTIONS,
                         Auctioneer.MAX_BODY_BYTES,
                         Duration.ofMinutes(1),
+                        Duration.ofDays(1),
                         kernelGuard),
                 answers -> new Router(
                         new CurrentSettings(settings),

@@ -20,6 +20,7 @@ import org.tamberlane.http.RequestHandler;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.RefusedException;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 
 /** Serves the bid address on one thread: admits bid requests by their key, and notices by their token. */
@@ -66,15 +67,19 @@ public final class Router implements RequestHandler {
         settings.exchangesByName().keySet().forEach(this::metersFor);
     }
 
-    @Override
     @SuppressWarnings("ReferenceEquality")
-    public Kind handle(Request request, Responder responder) throws RefusedException {
+    private void followSettings() {
         if (latestSettings.get() != settings) {
             settings = latestSettings.get();
             urls = new NoticeUrls(settings);
             longestWaitNanos = settings.longestDefaultTmaxNanos();
             knownRoutes.clear();
         }
+    }
+
+    @Override
+    public Kind handle(Request request, Responder responder) throws RefusedException {
+        followSettings();
         for (int i = 0; i < knownRoutes.size(); i++) {
             if (request.hasTarget(knownRoutes.get(i).target)) {
                 return bid(knownRoutes.get(i), request, responder);
@@ -83,8 +88,19 @@ public final class Router implements RequestHandler {
         target.read(request.bytes(), request.targetFrom(), request.targetTo());
         return switch (target.kind()) {
             case "bid" -> bidOnNewRoute(request, responder);
-            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(request, responder);
+            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
             default -> refuse(NOT_FOUND, responder);
+        };
+    }
+
+    /** A notice's line says all, so whatever is wrong with the rest of its request can't lose it. */
+    @Override
+    public Kind handleRefused(RefusedLine line, Answer refusal, Responder responder) {
+        followSettings();
+        byte[] text = line.target().getBytes(ISO_8859_1);
+        return switch (target.read(text, 0, text.length).kind()) {
+            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(line.whole(), refusal, responder);
+            default -> refuse(refusal, responder);
         };
     }
 
@@ -151,9 +167,10 @@ public final class Router implements RequestHandler {
         return Kind.URGENT;
     }
 
-    private Kind notice(Request request, Responder responder) {
-        if (request.method() == Request.Method.OTHER) {
-            return refuse(ONLY_GET_OR_POST, responder);
+    private Kind notice(boolean wellFormed, Answer refusal, Responder responder) {
+        if (!wellFormed) {
+            meters.countMalformedNotice(target.kind());
+            return refuse(refusal, responder);
         }
         return notices.handle(target, urls, responder) ? Kind.PATIENT : Kind.KEYLESS;
     }

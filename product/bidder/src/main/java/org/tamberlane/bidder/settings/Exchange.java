@@ -95,6 +95,14 @@ public final class Exchange {
     }
 
     /**
+     * The time that a connection takes beyond the allowance, as when a load balancer has sent it to another region. That is all
+     * of a round trip that is longer than the allowance, which is then left for its jitter.
+     */
+    public long detourNanos(long roundTripNanos) {
+        return roundTripNanos > allowanceNanos ? roundTripNanos : 0;
+    }
+
+    /**
      * The one rule for overload: a queued request gets a no-bid unread once it is nearly too old for a usual bid. The thread is
      * never idle meanwhile, so it sheds no more than it must.
      */

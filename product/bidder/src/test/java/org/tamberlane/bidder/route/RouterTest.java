@@ -119,6 +119,19 @@ class RouterTest {
     }
 
     @Test
+    void aRoundTripLongerThanTheAllowanceComesOffTheDeadline() throws Exception {
+        var far = new Client();
+        far.roundTripNanos = 60_000 * MILLIS;
+        assertThat(post(URL, "", BODY, far).status).isEqualTo(204);
+        far.roundTripNanos = 150 * MILLIS;
+        assertThat(post(URL, "", BODY, far).status).isEqualTo(200);
+
+        Exchange exchange = settings.exchangesByName().get("x");
+        assertThat(exchange.detourNanos(10 * MILLIS)).isZero();
+        assertThat(exchange.detourNanos(70 * MILLIS)).isEqualTo(70 * MILLIS);
+    }
+
+    @Test
     void bidsNoFurtherThanItsSliceAndReportsWhatItSent() throws Exception {
         int sent = 0;
         while (post(URL, "", BODY, new Client()).status == 200) {
@@ -307,6 +320,7 @@ class RouterTest {
     private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
         long backlogNanos;
+        long roundTripNanos;
         boolean takesBids = true;
         long deadlineNanos;
         int status;
@@ -320,6 +334,11 @@ class RouterTest {
         @Override
         public long arrivalNanos() {
             return arrivalNanos;
+        }
+
+        @Override
+        public long roundTripNanos() {
+            return roundTripNanos;
         }
 
         @Override

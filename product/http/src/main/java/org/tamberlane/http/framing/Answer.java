@@ -34,6 +34,11 @@ public final class Answer {
                         + UNPRINTABLE.matcher(cause).replaceAll("?") + "\r\n" + extra);
     }
 
+    /** A 204 of over so many bytes. */
+    public static Answer paddedNoContent(int bytes) {
+        return new Answer(204, "No Content", "Tamberlane-Padding: " + "0".repeat(bytes) + "\r\n");
+    }
+
     public static Answer methodNotAllowed(String allowed) {
         return new Answer(
                 405,

@@ -23,7 +23,7 @@ public final class JsonResponseEncoder {
      * Writes the response for the first {@code length} bytes of {@code json} at {@code at}, and returns its end.
      *
      * @param last announces that the connection closes after it
-     * @param deadlineMillis for the load balancer to check on its own clock, or {@link Request#NOT_STAMPED}
+     * @param deadlineMillis for a proxy to check on its own clock, or {@link Request#NOT_STAMPED}
      */
     public int encode(
             byte[] json, int length, boolean acceptsGzip, boolean last, long deadlineMillis, byte[] out, int at) {

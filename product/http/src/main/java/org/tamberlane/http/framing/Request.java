@@ -124,7 +124,7 @@ public final class Request {
         if (head.unknownEncoding) {
             throw new RefusedException(Refusal.UNKNOWN_CONTENT_ENCODING);
         }
-        if (!head.gzipped) {
+        if (!head.gzipped && !startsAsGzip()) {
             if (view.array() != bytes) {
                 view = ByteBuffer.wrap(bytes);
             }
@@ -133,11 +133,16 @@ public final class Request {
         return gunzip.decompress(bytes, bodyStart, bodyEnd, maxBodyBytes);
     }
 
+    /** Some exchanges say so only in their URL. No JSON starts like this. */
+    private boolean startsAsGzip() {
+        return bodyEnd - bodyStart > 1 && bytes[bodyStart] == 0x1f && bytes[bodyStart + 1] == (byte) 0x8b;
+    }
+
     public boolean acceptsGzip() {
         return head.acceptsGzip;
     }
 
-    /** When a load balancer says that it received the request, on its wall clock, or {@link #NOT_STAMPED}. */
+    /** When a proxy says that it received the request, on its wall clock, or {@link #NOT_STAMPED}. */
     public long receivedMillis() {
         return head.receivedMillis;
     }

@@ -14,6 +14,10 @@ final class RequestHead {
     static final long LARGEST_NUMBER = 1L << 50;
     private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*");
 
+    /** What clients put in {@code Content-Encoding} to say that there is none. */
+    private static final Pattern NO_CODING =
+            Pattern.compile("(?i)|identity|none|charset=.*|utf-?8|(us-)?ascii|iso-8859-1");
+
     Request.Method method = Request.Method.OTHER;
     int targetStart;
     int targetEnd;
@@ -77,8 +81,9 @@ final class RequestHead {
         int from = Ascii.skipBlanks(bytes, colon + 1, end);
         int to = Ascii.trimBlanks(bytes, from, end);
         if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-length")) {
-            require(contentLength == NO_LENGTH && !chunked);
-            contentLength = number(bytes, from, to);
+            long length = number(bytes, from, to);
+            require((contentLength == NO_LENGTH || contentLength == length) && !chunked);
+            contentLength = length;
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "transfer-encoding")) {
             require(contentLength == NO_LENGTH && !chunked && !http10);
             if (!Ascii.equalsIgnoreCase(bytes, from, to, "chunked")) {
@@ -92,14 +97,29 @@ final class RequestHead {
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "accept-encoding")) {
             acceptsGzip |= lists(bytes, from, to, "gzip");
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-encoding")) {
-            boolean isGzip = Ascii.equalsIgnoreCase(bytes, from, to, "gzip")
-                    || Ascii.equalsIgnoreCase(bytes, from, to, "x-gzip");
-            gzipped |= isGzip;
-            unknownEncoding |= !isGzip && to > from && !Ascii.equalsIgnoreCase(bytes, from, to, "identity");
+            readCodings(bytes, from, to);
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "tamberlane-received")) {
             return readReceived(bytes, from, to);
         }
         return true;
+    }
+
+    private void readCodings(byte[] bytes, int from, int to) {
+        for (int end = from; end <= to; end++) {
+            if (end == to || bytes[end] == ',' || bytes[end] == ';') {
+                int first = Ascii.skipBlanks(bytes, from, end);
+                int last = Ascii.trimBlanks(bytes, first, end);
+                if (Ascii.equalsIgnoreCase(bytes, first, last, "gzip")
+                        || Ascii.equalsIgnoreCase(bytes, first, last, "x-gzip")) {
+                    gzipped = true;
+                } else if (!unknownEncoding) {
+                    unknownEncoding = !NO_CODING
+                            .matcher(new String(bytes, first, last - first, ISO_8859_1))
+                            .matches();
+                }
+                from = end + 1;
+            }
+        }
     }
 
     private boolean readReceived(byte[] bytes, int from, int to) {

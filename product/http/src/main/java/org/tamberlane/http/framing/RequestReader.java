@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * <p>After {@link #feed}, call {@link #peek} and {@link #advance} for each request, then {@link #keepRest}. Requests
  * are read in the array that was fed, and only leftover bytes are copied, so a connection between requests holds no
  * buffer. A request that is refused is skipped, if it is plain where it ends. Otherwise the stream can't be followed, and
- * all further bytes are ignored.
+ * whatever then looks like a request's line is refused too, so that no such line goes untold.
  */
 public final class RequestReader {
-    public static final int MAX_HEAD_BYTES = 16 * 1024;
+    public static final int MAX_HEAD_BYTES = 64 * 1024;
+
+    private static final int LARGE_BODY_BYTES = 16 * 1024;
 
     /** Readable bytes after every request, for readers that take many at a time. Arrays that are fed must have them too. */
     public static final int PADDING_BYTES = 64;
@@ -52,7 +54,7 @@ public final class RequestReader {
     private int trailerBytes;
     private boolean skipping;
     /** Why the request is being skipped, until {@link #peek} has told of it. */
-    private @Nullable Refusal untold;
+    private @Nullable RefusedException untold;
 
     private boolean lost;
     private boolean bodyDropped;
@@ -81,20 +83,42 @@ public final class RequestReader {
     /** The oldest request that has not been passed, or null if it is unfinished. */
     public @Nullable Request peek() throws RefusedException {
         while (expecting != Expecting.NOTHING) {
-            if (lost || !readPart()) {
+            if (lost) {
+                refuseNextLine();
+                return null;
+            }
+            if (!readPart()) {
                 return null;
             }
             if (skipping && expecting == Expecting.NOTHING) {
                 advance();
             }
-            Refusal refusal = untold;
-            if (refusal != null) {
+            RefusedException refused = untold;
+            if (refused != null) {
                 untold = null;
-                throw new RefusedException(refusal);
+                throw refused;
             }
         }
         request.locate(bytes, start, start + bodyStart, start + (bodyDropped ? bodyStart : bodyEnd));
         return request;
+    }
+
+    private void refuseNextLine() throws RefusedException {
+        for (int feed; (feed = Ascii.indexOf(bytes, start + cursor, end, '\n')) >= 0; ) {
+            RefusedLine line = RefusedLine.endingAt(bytes, start, feed);
+            start = feed + 1;
+            cursor = 0;
+            if (line != null) {
+                throw new RefusedException(Refusal.MALFORMED, line);
+            }
+        }
+        start = Math.max(start, end - MAX_HEAD_BYTES);
+        cursor = end - start;
+    }
+
+    /** The line of the request that is being read, unless that has been told of. */
+    public @Nullable RefusedLine unfinishedLine() {
+        return lost || skipping || start == end ? null : RefusedLine.at(bytes, start, end);
     }
 
     /** The unfinished request without its body, if its head is whole. */
@@ -131,9 +155,7 @@ public final class RequestReader {
     /** Copies what has not been passed, so that the array that was fed can be used again. */
     @SuppressWarnings("ReferenceEquality")
     public void keepRest() {
-        if (lost) {
-            start = end;
-        } else if (skipping) {
+        if (skipping) {
             start += cursor;
             cursor = bodyStart = bodyEnd = 0;
         }
@@ -154,17 +176,17 @@ public final class RequestReader {
         }
     }
 
-    /** After {@link #keepRest}, lets go of an unfinished body that is larger than a head. Its request will have an empty one. */
+    /** After {@link #keepRest}, lets go of an unfinished body that is large. Its request will have an empty one. */
     public void dropLargeBody() {
         boolean inBody =
                 expecting.compareTo(Expecting.BODY) >= 0 && expecting != Expecting.NOTHING && !skipping && !lost;
-        if (inBody && bodyEnd - bodyStart > MAX_HEAD_BYTES) {
+        if (inBody && bodyEnd - bodyStart > LARGE_BODY_BYTES) {
             bodyDropped = true;
             System.arraycopy(bytes, start + cursor, bytes, start + bodyStart, end - start - cursor);
             end -= cursor - bodyStart;
             cursor = bodyEnd = bodyStart;
         }
-        if (kept.length > end - start + 2 * MAX_HEAD_BYTES) {
+        if (kept.length > end - start + 2 * LARGE_BODY_BYTES) {
             moveToOwnBuffer(end - start);
         }
     }
@@ -195,15 +217,21 @@ public final class RequestReader {
                 default -> readLine();
             };
         } catch (RefusedException e) {
+            RefusedLine line = unfinishedLine();
+            int lineFeed = line == null || cursor > 0 ? -1 : Ascii.indexOf(bytes, start, end, '\n');
+            start = lineFeed < 0 ? start + cursor : lineFeed + 1;
+            cursor = 0;
             lost = true;
-            throw e;
+            skipping = false;
+            expecting = Expecting.REQUEST_LINE;
+            throw new RefusedException(e.refusal(), line);
         }
     }
 
     private void skip(Refusal refusal) {
         if (!skipping) {
+            untold = new RefusedException(refusal, unfinishedLine());
             skipping = true;
-            untold = refusal;
         }
     }
 
@@ -261,14 +289,19 @@ public final class RequestReader {
             return true;
         }
         cursor = to + 2 - start;
-        expecting = switch (expecting) {
-            case REQUEST_LINE -> readRequestLine(from, to);
-            case HEADER -> readHeader(from, to);
-            case CHUNK_SIZE -> readChunkSize(from, to);
-            case CHUNK_END -> readChunkEnd(from, to);
-            case TRAILER -> readTrailer(from, to);
-            case LONG_LINE, BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
-        };
+        try {
+            expecting = switch (expecting) {
+                case REQUEST_LINE -> readRequestLine(from, to);
+                case HEADER -> readHeader(from, to);
+                case CHUNK_SIZE -> readChunkSize(from, to);
+                case CHUNK_END -> readChunkEnd(from, to);
+                case TRAILER -> readTrailer(from, to);
+                case LONG_LINE, BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
+            };
+        } catch (RefusedException e) {
+            cursor = from - start; // This line may be the next request's first.
+            throw e;
+        }
         return true;
     }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.SenderLag;
 import org.tamberlane.http.arrival.SocketClock;
+import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Libc;
 import org.tamberlane.http.linux.Poller;
 import org.tamberlane.http.linux.TcpInfo;
@@ -27,6 +28,11 @@ public final class ClientSocket {
     /** Two padded alerts, which is less than any notice. */
     private static final int TLS_FAREWELL_BYTES = 96;
 
+    /** Shorter than any allowance for the network, so there is no need to see whether it falls. */
+    private static final long NEAR_NANOS = 1_000_000;
+
+    private static final long ROUND_TRIP_KEPT_NANOS = 250_000_000;
+
     private static final int SEND_OVERHEAD_BYTES = 1024;
     private static final int MOST_RESENT_BYTES = 256 * 1024;
     private static final byte[] NONE = {};
@@ -42,6 +48,9 @@ public final class ClientSocket {
     private long arrivalNanos;
     /** The arrival of a TLS record that is not whole yet. */
     private long recordNanos;
+
+    private long roundTripNanos;
+    private long roundTripDueNanos;
 
     private long receivedBytes;
     private boolean replied;
@@ -62,6 +71,7 @@ public final class ClientSocket {
         this.thread = thread;
         clock = new SocketClock(emptyAtNanos);
         lag = new SenderLag(emptyAtNanos);
+        roundTripDueNanos = emptyAtNanos;
     }
 
     /** Call it on that thread, after the one before has called {@link #unwatch}. */
@@ -187,6 +197,16 @@ public final class ClientSocket {
         return arrivalNanos;
     }
 
+    /** The shortest that the kernel has seen, or zero if it does not know. A handshake's alone may have met a delay. */
+    public long roundTripNanos() {
+        if (roundTripNanos == 0 || (roundTripNanos > NEAR_NANOS && arrivalNanos - roundTripDueNanos >= 0)) {
+            thread.tcp.read(fd);
+            roundTripNanos = thread.tcp.roundTripNanos();
+            roundTripDueNanos = arrivalNanos + ROUND_TRIP_KEPT_NANOS;
+        }
+        return roundTripNanos;
+    }
+
     /** Says that nothing has arrived yet that needs a date, as before a handshake is answered. */
     public void dateFrom(long nanos) {
         clock.setEmptyAt(nanos);
@@ -203,10 +223,12 @@ public final class ClientSocket {
     /**
      * Sends all of the bytes or none, since a response that has begun can't become a no-bid.
      *
-     * @return false if none were sent, or ever will be: the deadline has passed, or the socket has no room for them
+     * @return false if none were sent, or ever will be: the deadline has passed, the socket has no room for them, or
+     *     the kernel has no timer that could stop them
      */
     public boolean sendBefore(long deadlineNanos, byte[] bytes, int from, int to) {
-        if (unsent != null || !hasRoomFor(to - from)) {
+        DeadlineGuard guard = thread.guard;
+        if (guard == null || unsent != null || !hasRoomFor(to - from)) {
             return false;
         }
         long nowNanos = System.nanoTime();
@@ -214,9 +236,7 @@ public final class ClientSocket {
         if (wire == null) {
             return false;
         }
-        int sentBytes = thread.guard == null
-                ? sendNow(wire)
-                : thread.guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
+        int sentBytes = guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
         boolean broken = sentBytes > 0 ? sentBytes < wire.limit() : tls != null && !tls.takeBack(bytes, from, to, wire);
         if (broken) {
             breakOff(); // The kernel is out of memory, or TLS would have to skip a record.

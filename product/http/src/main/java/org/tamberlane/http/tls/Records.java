@@ -14,8 +14,9 @@ public final class Records {
     /** More than the largest record, with its header and padding. */
     public static final int RECORD_BYTES = 17 * 1024;
 
+    public static final int MOST_PLAIN_BYTES = 16 * 1024;
+
     static final int HEADER_BYTES = 5;
-    static final int MOST_PLAIN_BYTES = 16 * 1024;
     /** Where BoringSSL puts what it says while it reads. A longer reply comes in parts. */
     private static final int REPLY_PART_BYTES = 1024;
 
@@ -139,7 +140,7 @@ public final class Records {
      * Undoes the last {@link #encrypt}, given its arguments, so that no more bytes than these can be encrypted in their place.
      * None of its output may have been sent, or ever be.
      *
-     * @return false if the session can send no more, as with a cipher in CBC mode
+     * @return false if the session can send no more
      */
     public boolean takeBack(byte[] plain, int from, int to, ByteBuffer out) {
         var ahead = new byte[numbering.dataAt()];

@@ -18,8 +18,8 @@ import javax.net.ssl.SSLException;
 
 /** A listener's certificate and settings, in BoringSSL. Any thread may use it, and it lasts as long as the process. */
 public final class TlsServer {
-    /** For TLS 1.2, best first. BoringSSL chooses for 1.3. */
-    private static final String CIPHERS = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20:ECDHE+AES+SHA1:kRSA+AES";
+    /** For TLS 1.2, best first. BoringSSL chooses for 1.3. None is in CBC mode, whose records can't be taken back. */
+    private static final String CIPHERS = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20:kRSA+AESGCM";
 
     private static final String[] GROUPS = {"X25519MLKEM768", "X25519", "P-256", "P-384", "P-521"};
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +42,7 @@ class RequestReaderTest {
 
     @ParameterizedTest
     @CsvSource({
-        "POST / HTTP/1.1|Content-Length: 1|Content-Length: 1||, MALFORMED",
+        "POST / HTTP/1.1|Content-Length: 1|Content-Length: 2||, MALFORMED",
         "POST / HTTP/1.1|Content-Length: 1|Transfer-Encoding: chunked||, MALFORMED",
         "POST / HTTP/1.1|Content-Length : 1||, MALFORMED",
         "POST / HTTP/1.1|Content-Length: -1||, MALFORMED",
@@ -81,7 +82,7 @@ class RequestReaderTest {
 
     @Test
     void refusesAHeadThatNeverEnds() {
-        byte[] endless = bytes("GET / HTTP/1.1\r\n" + "A: b\r\n".repeat(3000));
+        byte[] endless = bytes("GET / HTTP/1.1\r\n" + "A: b\r\n".repeat(12_000));
         assertThat(FramingOracle.ours(endless, () -> 1000).refusal()).isEqualTo(Refusal.HEAD_TOO_LARGE);
     }
 
@@ -114,12 +115,12 @@ class RequestReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 7, 1000, 100_000})
+    @ValueSource(ints = {1, 7, 1000, 400_000})
     void skipsAFaultyHeadWhoseRequestPlainlyEnds(int pieceBytes) {
         String inside = "GET /inside HTTP/1.1\r\n\r\n";
         String length = "Content-Length: " + inside.length() + "\r\n";
         String line = "POST /a HTTP/1.1\r\n";
-        String large = "x".repeat(40_000);
+        String large = "x".repeat(160_000);
         for (String head : List.of(
                 "POST /a?price=1 USD HTTP/1.1\r\n" + length,
                 line + "Tamberlane-Received: now\r\n" + length,
@@ -131,22 +132,61 @@ class RequestReaderTest {
                 "POST /" + large + " HTTP/1.1\r\n" + length,
                 line + length + "Cookie: " + large + "\r\n",
                 line + "Cookie: " + large + "\r\n" + length,
-                line + "A: b\r\n".repeat(2_727) + length + "A: b\r\n".repeat(4_000))) {
+                line + "A: b\r\n".repeat(10_919) + length + "A: b\r\n".repeat(16_000))) {
             assertThat(readInPieces((head + "\r\n" + inside + "GET /1 HTTP/1.1\r\n\r\n").repeat(2), pieceBytes))
                     .containsExactly("HEAD_TOO_LARGE", "/1", "HEAD_TOO_LARGE", "/1");
         }
     }
 
     @Test
-    void readsNothingBehindARequestOfDoubtfulLength() {
+    void takesNothingBehindARequestOfDoubtfulLength() {
         for (String header : List.of(
-                "Content-Length: " + "0".repeat(20_000) + "24",
-                "Transfer-Encoding: " + " ".repeat(20_000) + "chunked",
+                "Content-Length: " + "0".repeat(80_000) + "24",
+                "Transfer-Encoding: " + " ".repeat(80_000) + "chunked",
                 "Content-Length : 24",
-                "Cookie: " + "x".repeat(20_000) + "\nContent-Length: 24")) {
+                "Cookie: " + "x".repeat(80_000) + "\nContent-Length: 24")) {
             assertThat(readInPieces("POST /a b HTTP/1.1\r\n" + header + "\r\n\r\nGET /inside HTTP/1.1\r\n\r\n", 1000))
                     .containsOnly("MALFORMED");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 100_000})
+    void tellsTheLineOfEachRequestThatItRefusesOnce(int pieceBytes) {
+        for (String faulty : List.of(
+                "POST /a HTTP/1.1|Content-Length: x||{}",
+                "POST /a HTTP/1.1|Content-Length : 2||{}",
+                "POST /a HTTP/1.1|Transfer-Encoding: chunked||",
+                "POST /a HTTP/1.1|Transfer-Encoding: chunked||1|a",
+                "POST /a HTTP/1.1|Tamberlane-Received: now|Bad name: x||",
+                "POST /a HTTP/1.1|",
+                "GET /a HTTP/1.1\nReferer: /b\n\n")) {
+            byte[] stream = bytes((faulty + "GET /1?a b HTTP/1.1||POST /2 HTTP/1.0|Referer: /c||").replace("|", "\r\n"));
+            assertThat(refusedLines(stream, pieceBytes))
+                    .as(faulty)
+                    .containsExactly(new RefusedLine("/a", true), new RefusedLine("/1?a b", true), new RefusedLine("/2", true));
+        }
+        for (String line : List.of("GET /a HTTP/2.0", "GET /a", "HEAD /a HTTP/1.1\n", "GET /a " + "x".repeat(70_000))) {
+            assertThat(refusedLines(bytes(line + "\r\n\r\n"), pieceBytes)).containsExactly(new RefusedLine("/a", false));
+        }
+    }
+
+    private static List<RefusedLine> refusedLines(byte[] stream, int pieceBytes) {
+        var reader = new RequestReader(4096, new Gunzip());
+        List<RefusedLine> lines = new ArrayList<>();
+        for (int at = 0; at < stream.length; at += pieceBytes) {
+            reader.feed(stream, at, Math.min(stream.length, at + pieceBytes));
+            for (boolean more = true; more; ) {
+                try {
+                    assertThat(reader.peek()).isNull();
+                    more = false;
+                } catch (RefusedException e) {
+                    Optional.ofNullable(e.line()).ifPresent(lines::add);
+                }
+            }
+            reader.keepRest();
+        }
+        return lines;
     }
 
     private static List<String> readInPieces(String text, int pieceBytes) {

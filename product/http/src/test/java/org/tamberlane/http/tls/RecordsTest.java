@@ -1,7 +1,7 @@
 package org.tamberlane.http.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Random;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +51,7 @@ class RecordsTest {
         "rsa2048, TLS_CHACHA20_POLY1305_SHA256",
         "ecp256, TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
         "rsa2048, TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
-        "rsa2048, TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA"
+        "rsa2048, TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256"
     })
     void carriesBytesBothWaysHoweverThePacketsFall(Algorithm keys, String suite) throws Exception {
         connect(keys, suite);
@@ -99,10 +100,9 @@ class RecordsTest {
     }
 
     @Test
-    void aCipherInCbcModeTakesBytesBack() throws Exception {
-        connect(Algorithm.rsa2048, "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA");
-        boolean takenBack = takeBack(TEXT);
-        expectToFail(() -> assertThat(takenBack).isTrue());
+    void offersNoCipherInCbcModeWhoseRecordsCouldNotBeTakenBack() {
+        assertThatThrownBy(() -> connect(Algorithm.rsa2048, "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA"))
+                .isInstanceOf(SSLException.class);
     }
 
     @Test

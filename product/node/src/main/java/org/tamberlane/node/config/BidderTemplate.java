@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param threads zero for one a processor
  * @param idleTimeout how long an exchange's connection may stay unused
+ * @param maxConnectionAge after which a client is asked to open a new connection
  * @param kernelGuard whether the timer that cancels a late send may be that of io_uring
  */
 public record BidderTemplate(
-        String listen, int httpPort, int bidPort, int threads, Duration idleTimeout, boolean kernelGuard) {}
+        String listen, int httpPort, int bidPort, int threads, Duration idleTimeout, Duration maxConnectionAge, boolean kernelGuard) {}

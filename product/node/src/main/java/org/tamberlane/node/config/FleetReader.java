@@ -147,13 +147,14 @@ final class FleetReader {
     }
 
     private BidderTemplate bidders(Setting bidders) {
-        bidders.allowing("listen", "http_port", "bid_port", "threads", "idle_timeout", "kernel_guard");
+        bidders.allowing("listen", "http_port", "bid_port", "threads", "idle_timeout", "max_connection_age", "kernel_guard");
         BidderTemplate template = new BidderTemplate(
                 bidders.get("listen").or(listen, Setting::host),
                 bidders.get("http_port").or(9003, Setting::port),
                 bidders.get("bid_port").or(9103, Setting::port),
                 bidders.get("threads").or(0, s -> s.number(1, 256)),
-                bidders.get("idle_timeout").or(Duration.ofMinutes(2), s -> s.duration("1s", "1d")),
+                bidders.get("idle_timeout").or(Duration.ofMinutes(3), s -> s.duration("1s", "1d")),
+                bidders.get("max_connection_age").or(Duration.ofSeconds(45), s -> s.duration("1s", "1d")),
                 bidders.get("kernel_guard").or(true, Setting::flag));
         bidders.get("bid_port").require(template.bidPort() != template.httpPort(), "must differ from http_port");
         return template;

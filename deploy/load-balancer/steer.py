@@ -1,0 +1,243 @@
+#!/usr/bin/env python3
+"""Keeps nftables rules in step with the bidders' readiness, so that the kernel balances one region's connections.
+
+It never touches a connection. While it is stopped, the kernel goes on with the last rules. See docs/load-balancing.md.
+"""
+
+import argparse
+import asyncio
+import ipaddress
+import socket
+import subprocess
+import sys
+import tomllib
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from urllib.parse import urlsplit
+
+# Well within the second for which a stopping bidder still accepts connections.
+NEAR_GAP_S, NEAR_PATIENCE_S = 0.2, 0.5
+FAR_GAP_S, FAR_PATIENCE_S = 0.5, 1.5
+TABLE_CHECK_S = 1.0
+
+# Where new connections go: the first of these that has a bidder. Each is a check, and whether the bidder is far.
+BID_CHOICES = (("bids", False), ("alive", False), ("alive", True))
+NOTICE_CHOICES = tuple((check, far) for check in ("ledger", "notices", "alive") for far in (False, True))
+
+RULES = """\
+table inet tamberlane
+delete table inet tamberlane
+table inet tamberlane {{
+    chain steer {{
+        type nat hook prerouting priority dstnat;
+        {ip} daddr {bids.host} tcp dport {bids.port} {bid_targets}
+        {ip} daddr {notices.host} tcp dport {notices.port} {notice_targets}
+    }}
+    chain forward {{
+        type filter hook forward priority filter; policy drop;
+        # A dead bidder refuses a connection. Without that refusal the sender's kernel tries again, and gets another.
+        ct original {ip} daddr {notices.host} meta l4proto tcp ct original proto-dst {notices.port} \
+            ct direction reply tcp flags & rst == rst ct status & assured == 0 drop
+        ct status dnat accept
+    }}
+    chain back {{
+        type nat hook postrouting priority srcnat;
+        # Answers must return this way, also from another region.
+        ct status dnat masquerade
+    }}
+}}
+"""
+
+
+@dataclass(frozen=True)
+class Address:
+    host: ipaddress.IPv4Address | ipaddress.IPv6Address
+    port: int
+
+
+@dataclass
+class Bidder:
+    host: str
+    bid_port: int
+    http_port: int
+    far: bool
+    ip: str = ""
+    passed: set[str] = field(default_factory=set)
+    asked: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+@dataclass(frozen=True)
+class Region:
+    bids: Address
+    notices: Address
+    bidders: list[Bidder]
+
+
+def read_region(file: Path) -> Region:
+    settings = tomllib.loads(file.read_text(encoding="utf-8"))
+    allow(settings, "bids", "notices", "bid_port", "http_port", "near", "far")
+    bidders = [
+        read_bidder(entry, settings, far=place == "far")
+        for place in ("near", "far")
+        for entry in read_list(settings, place)
+    ]
+    if all(bidder.far for bidder in bidders):
+        raise ValueError("near must list a bidder")
+    bids, notices = read_address(settings, "bids"), read_address(settings, "notices")
+    if bids.host.version != notices.host.version:
+        raise ValueError("bids and notices must both be IPv4 or both be IPv6")
+    return Region(bids, notices, bidders)
+
+
+def allow(table: dict[str, object], *names: str) -> None:
+    for name in table.keys() - names:
+        raise ValueError(f"{name} is not one of {', '.join(names)}")
+
+
+def read_list(settings: dict[str, object], name: str) -> list[object]:
+    entries = settings.get(name, [])
+    if not isinstance(entries, list):
+        raise ValueError(f"{name} must be a list")
+    return entries
+
+
+def read_address(settings: dict[str, object], name: str) -> Address:
+    try:
+        parts = urlsplit(f"//{settings.get(name)}")
+        return Address(ipaddress.ip_address(parts.hostname or ""), read_port({name: parts.port}, name))
+    except ValueError:
+        raise ValueError(f"{name} must be an IP address and a port, such as 192.0.2.10:443") from None
+
+
+def read_port(table: dict[str, object], name: str) -> int:
+    port = table.get(name)
+    if type(port) is not int or not 0 < port < 65536:
+        raise ValueError(f"{name} must be a port")
+    return port
+
+
+def read_bidder(entry: object, settings: dict[str, object], far: bool) -> Bidder:
+    own = entry if isinstance(entry, dict) else {"host": entry}
+    allow(own, "host", "bid_port", "http_port")
+    host = own.get("host")
+    if not isinstance(host, str) or not host.encode("idna"):
+        raise ValueError(f"{entry!r} is no host")
+    return Bidder(host, read_port(settings | own, "bid_port"), read_port(settings | own, "http_port"), far)
+
+
+async def watch(bidder: Bidder, family: socket.AddressFamily, changed: asyncio.Event) -> None:
+    gap_s, patience_s = (FAR_GAP_S, FAR_PATIENCE_S) if bidder.far else (NEAR_GAP_S, NEAR_PATIENCE_S)
+    link: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+    while True:
+        ip = bidder.ip if link else await resolve(bidder, family)
+        try:
+            async with asyncio.timeout(patience_s):
+                link = link or await asyncio.open_connection(ip or bidder.host, bidder.http_port, family=family)
+                ip = link[1].get_extra_info("peername")[0]
+                passed = await ask(*link)
+        except (OSError, EOFError, ValueError, asyncio.LimitOverrunError):
+            if link:
+                link[1].close()
+            link, passed = None, set()
+        if (ip, passed) != (bidder.ip, bidder.passed) or not bidder.asked.is_set():
+            bidder.ip, bidder.passed = ip, passed
+            log(f"{bidder.host}:{bidder.bid_port} passes: {', '.join(sorted(passed)) or 'nothing'}")
+            changed.set()
+        bidder.asked.set()
+        await asyncio.sleep(gap_s)
+
+
+async def resolve(bidder: Bidder, family: socket.AddressFamily) -> str:
+    """The last address stays while names can't be resolved."""
+    with suppress(OSError):
+        async with asyncio.timeout(FAR_PATIENCE_S):
+            return str((await asyncio.get_running_loop().getaddrinfo(bidder.host, None, family=family))[0][4][0])
+    return bidder.ip
+
+
+async def ask(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> set[str]:
+    """The checks that pass, and `alive` if this is a bidder that is not about to stop."""
+    writer.write(b"GET /readyz HTTP/1.1\r\nHost: bidder\r\n\r\n")
+    head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
+    body = await reader.readexactly(int(head.partition("\r\ncontent-length:")[2].partition("\r")[0]))
+    states = dict(line.split(": ", 1) for line in body.decode().splitlines())
+    alive = {"alive"} if states.get("bids", "draining") != "draining" else set()
+    return alive | {check for check, state in states.items() if state == "ready"}
+
+
+def choose(bidders: Sequence[Bidder], choices: Sequence[tuple[str, bool]]) -> list[Bidder]:
+    for check, far in choices:
+        if chosen := [each for each in bidders if check in each.passed and each.far == far]:
+            return chosen
+    # The checks may be what has failed.
+    return [each for each in bidders if each.ip and not each.far]
+
+
+def rules(region: Region) -> str:
+    ip = "ip" if region.bids.host.version == 4 else "ip6"
+
+    def spread(choices: Sequence[tuple[str, bool]]) -> str:
+        chosen = choose(region.bidders, choices)
+        targets = ", ".join(f"{place}: {each.ip} . {each.bid_port}" for place, each in enumerate(chosen))
+        return f"dnat {ip} to numgen inc mod {len(chosen)} map {{ {targets} }}" if chosen else "drop"
+
+    return RULES.format(
+        ip=ip,
+        bids=region.bids,
+        notices=region.notices,
+        bid_targets=spread(BID_CHOICES),
+        notice_targets=spread(NOTICE_CHOICES),
+    )
+
+
+async def nft(*arguments: str, text: str = "") -> bool:
+    run = await asyncio.to_thread(subprocess.run, ["nft", *arguments], input=text, text=True, capture_output=True)
+    if run.returncode:
+        log(run.stderr.strip())
+    return run.returncode == 0
+
+
+async def steer(region: Region) -> None:
+    family = socket.AF_INET if region.bids.host.version == 4 else socket.AF_INET6
+    changed = asyncio.Event()
+    async with asyncio.TaskGroup() as watchers:
+        for bidder in region.bidders:
+            watchers.create_task(watch(bidder, family, changed))
+        # Until all have been asked, the last run's rules know better.
+        for bidder in region.bidders:
+            await bidder.asked.wait()
+        loaded = ""
+        while True:
+            changed.clear()
+            wanted = rules(region)
+            # Reloading the machine's firewall may have flushed them.
+            if wanted != loaded or not await nft("list", "chain", "inet", "tamberlane", "back"):
+                # A file is one transaction, so no connection meets half of it.
+                loaded = wanted if await nft("-f", "-", text=wanted) else ""
+            with suppress(TimeoutError):
+                await asyncio.wait_for(changed.wait(), TABLE_CHECK_S)
+
+
+def log(line: str) -> None:
+    print(line, file=sys.stderr, flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("file", type=Path, help="the region's addresses and bidders, as in steer.example.toml")
+    parser.add_argument("--check", action="store_true", help="only read the file")
+    arguments = parser.parse_args()
+    try:
+        region = read_region(arguments.file)
+    except (OSError, ValueError) as problem:
+        sys.exit(f"{arguments.file}: {problem}")
+    if not arguments.check:
+        if not asyncio.run(nft("--check", "-f", "-", text=rules(region))):
+            sys.exit("nft refuses the rules; this needs CAP_NET_ADMIN, and a kernel with nftables and NAT")
+        asyncio.run(steer(region))
+
+
+if __name__ == "__main__":
+    main()
