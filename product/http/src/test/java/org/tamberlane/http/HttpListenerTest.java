@@ -608,16 +608,26 @@ class HttpListenerTest extends ListenerRig {
         RawClient client = connect();
         for (String coding : List.of("identity, gzip", "GZIP ,", "gzip; charset=UTF-8", "utf-8,x-gzip", "UTF-8", "")) {
             String header = coding.isEmpty() ? "" : "Content-Encoding: " + coding + "\r\n";
-            assertThat(client.send(post("/echo/60000", header, gzip("a"))).read().body()).isEqualTo("a");
+            assertThat(client.send(post("/echo/60000", header, gzip("a")))
+                            .read()
+                            .body())
+                    .isEqualTo("a");
         }
-        assertThat(client.send(post("/echo/60000", "Content-Encoding: UTF-8\r\n", "a")).read().body()).isEqualTo("a");
-        assertThat(client.send(post("/echo/60000", "Content-Encoding: gzip, br\r\n", gzip("a"))).read().status()).isEqualTo(415);
+        assertThat(client.send(post("/echo/60000", "Content-Encoding: UTF-8\r\n", "a"))
+                        .read()
+                        .body())
+                .isEqualTo("a");
+        assertThat(client.send(post("/echo/60000", "Content-Encoding: gzip, br\r\n", gzip("a")))
+                        .read()
+                        .status())
+                .isEqualTo(415);
     }
 
     @Test
     void takesALargeHeadAndALengthThatIsRepeated() throws Exception {
         String headers = "Cookie: " + "x".repeat(60_000) + "\r\nContent-Length: 1\r\n";
-        assertThat(connect().send(post("/echo/60000", headers, "a")).read().body()).isEqualTo("a");
+        assertThat(connect().send(post("/echo/60000", headers, "a")).read().body())
+                .isEqualTo("a");
     }
 
     @Test
@@ -626,7 +636,8 @@ class HttpListenerTest extends ListenerRig {
         RawClient client = connect();
         // The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it.
         for (int micros = 0; micros < 4_000; micros += 50) {
-            assertThat(client.send(post("/hurry?" + micros, "", "")).read().status()).isIn(200, 204);
+            assertThat(client.send(post("/hurry?" + micros, "", "")).read().status())
+                    .isIn(200, 204);
         }
     }
 

@@ -223,7 +223,8 @@ abstract class ListenerRig {
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
-                new ListenerSettings(address, tls, threads, maxConnections, MAX_BODY_BYTES, idleTimeout, maxAge, kernelGuard),
+                new ListenerSettings(
+                        address, tls, threads, maxConnections, MAX_BODY_BYTES, idleTimeout, maxAge, kernelGuard),
                 Handler::new);
     }
 

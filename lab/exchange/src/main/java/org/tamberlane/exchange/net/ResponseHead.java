@@ -31,7 +31,12 @@ public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipp
             boolean gzipped = length > 0 && field(head, CONTENT_ENCODING).equals("gzip");
             return length < 0 || length > MAX_BYTES
                     ? INVALID
-                    : new ResponseHead(status, bodyStart, bodyStart + length, gzipped, field(head, CONNECTION).equalsIgnoreCase("close"));
+                    : new ResponseHead(
+                            status,
+                            bodyStart,
+                            bodyStart + length,
+                            gzipped,
+                            field(head, CONNECTION).equalsIgnoreCase("close"));
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
             return INVALID;
         }

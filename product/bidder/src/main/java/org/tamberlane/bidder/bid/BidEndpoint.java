@@ -79,8 +79,7 @@ public final class BidEndpoint {
         long nowNanos = System.nanoTime();
         long allowedNanos = exchange.biddingTimeNanos(auctioneer.tmaxMillis(exchange.auction()));
         responder.allow(allowedNanos);
-        long deadlineNanos =
-                responder.arrivalNanos() + allowedNanos - exchange.detourNanos(responder.roundTripNanos());
+        long deadlineNanos = responder.arrivalNanos() + allowedNanos - exchange.detourNanos(responder.roundTripNanos());
         if (nowNanos - deadlineNanos >= 0) {
             decline(Decline.DEADLINE, responder, meters);
             return;

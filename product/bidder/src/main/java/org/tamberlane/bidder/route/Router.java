@@ -88,7 +88,8 @@ public final class Router implements RequestHandler {
         target.read(request.bytes(), request.targetFrom(), request.targetTo());
         return switch (target.kind()) {
             case "bid" -> bidOnNewRoute(request, responder);
-            case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
+            case NoticeUrls.WIN, NoticeUrls.LOSS ->
+                notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
             default -> refuse(NOT_FOUND, responder);
         };
     }

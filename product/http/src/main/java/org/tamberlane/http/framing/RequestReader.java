@@ -296,7 +296,8 @@ public final class RequestReader {
                 case CHUNK_SIZE -> readChunkSize(from, to);
                 case CHUNK_END -> readChunkEnd(from, to);
                 case TRAILER -> readTrailer(from, to);
-                case LONG_LINE, BODY, CHUNK, NOTHING -> throw new IllegalStateException("no line is due in " + expecting);
+                case LONG_LINE, BODY, CHUNK, NOTHING ->
+                    throw new IllegalStateException("no line is due in " + expecting);
             };
         } catch (RefusedException e) {
             cursor = from - start; // This line may be the next request's first.

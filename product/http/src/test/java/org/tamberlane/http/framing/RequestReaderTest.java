@@ -161,13 +161,16 @@ class RequestReaderTest {
                 "POST /a HTTP/1.1|Tamberlane-Received: now|Bad name: x||",
                 "POST /a HTTP/1.1|",
                 "GET /a HTTP/1.1\nReferer: /b\n\n")) {
-            byte[] stream = bytes((faulty + "GET /1?a b HTTP/1.1||POST /2 HTTP/1.0|Referer: /c||").replace("|", "\r\n"));
+            byte[] stream =
+                    bytes((faulty + "GET /1?a b HTTP/1.1||POST /2 HTTP/1.0|Referer: /c||").replace("|", "\r\n"));
             assertThat(refusedLines(stream, pieceBytes))
                     .as(faulty)
-                    .containsExactly(new RefusedLine("/a", true), new RefusedLine("/1?a b", true), new RefusedLine("/2", true));
+                    .containsExactly(
+                            new RefusedLine("/a", true), new RefusedLine("/1?a b", true), new RefusedLine("/2", true));
         }
         for (String line : List.of("GET /a HTTP/2.0", "GET /a", "HEAD /a HTTP/1.1\n", "GET /a " + "x".repeat(70_000))) {
-            assertThat(refusedLines(bytes(line + "\r\n\r\n"), pieceBytes)).containsExactly(new RefusedLine("/a", false));
+            assertThat(refusedLines(bytes(line + "\r\n\r\n"), pieceBytes))
+                    .containsExactly(new RefusedLine("/a", false));
         }
     }
 

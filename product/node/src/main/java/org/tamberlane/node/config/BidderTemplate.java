@@ -11,4 +11,10 @@ import java.time.Duration;
  * @param kernelGuard whether the timer that cancels a late send may be that of io_uring
  */
 public record BidderTemplate(
-        String listen, int httpPort, int bidPort, int threads, Duration idleTimeout, Duration maxConnectionAge, boolean kernelGuard) {}
+        String listen,
+        int httpPort,
+        int bidPort,
+        int threads,
+        Duration idleTimeout,
+        Duration maxConnectionAge,
+        boolean kernelGuard) {}
