@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.tamberlane.simulator.scenario.Simulation;
  * Every seed on record that has failed. A change to the messages that nodes send changes what a seed does, so each
  * fault also has a test of its own.
  */
+@Tag("slow")
 class FailedSeedsTest {
     @ParameterizedTest(name = "{0}: {1}")
     @CsvSource({

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import org.tamberlane.simulator.mutants.Mutant;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
 
 /** The start-up gate is safe over a range of seeds, and with any one rule removed it is unsafe within that range. */
+@Tag("slow")
 class GateModelTest {
     private static final long SEEDS = Long.getLong("tamberlane.gate-seeds", 50_000);
 

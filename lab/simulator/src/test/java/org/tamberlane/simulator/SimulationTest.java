@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,8 @@ import org.tamberlane.simulator.scenario.Scenario;
 import org.tamberlane.simulator.scenario.Simulation;
 import picocli.CommandLine;
 
+@Tag("slow")
+@Tag("processors-8")
 class SimulationTest {
     private static Simulation.Outcome run(long seed, int bidders) {
         return Simulation.run(new Simulation.Plan(Scenario.FAULTS, List.of(), bidders), seed, _ -> {});

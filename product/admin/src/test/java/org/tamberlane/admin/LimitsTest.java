@@ -17,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.tamberlane.admin.http.Admission;
 
 /** Many, large or stalled calls are slowed or refused, and keep no other kind of call waiting. */
 @Timeout(120)
+@Tag("slow")
 class LimitsTest {
     private static final Duration SHORT = Duration.ofMillis(300);
     private static final Duration NEVER = Duration.ofHours(1);

@@ -28,11 +28,13 @@ import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 /** One real replica, whose peers the test plays. */
+@Tag("cluster")
 class FollowerTest {
     private static final String SELF = "follower";
     private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +20,7 @@ import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Replica e has an empty disk, and gets a snapshot of 32 MB at half a megabyte a second. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("cluster")
 class LongCatchUpTest {
     private static final String[] OTHERS = {"a", "b", "c", "d"};
 

@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,6 +37,7 @@ import org.tamberlane.consensus.storage.CommitMark;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("cluster")
 class ReplicaTest {
     /** Longer than a poll and several elections. */
     private static final Duration A_WHILE = Duration.ofSeconds(5);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Replica e gets the log over a link that holds up the leader's probes. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("cluster")
 class SlowLinkTest {
     private static final Duration TWO_PROBES = Duration.ofSeconds(9);
 

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -25,6 +26,7 @@ import org.tamberlane.http.framing.Answer;
 @ParameterizedClass(name = "https {0}, kernel guard {1}")
 @CsvSource({"false, true", "false, false", "true, true", "true, false"})
 @Timeout(60)
+@Tag("slow")
 class HttpListenerTest extends ListenerRig {
     @Test
     void keepsPipelinedAnswersInOrderAroundDeferredOnes() throws Exception {

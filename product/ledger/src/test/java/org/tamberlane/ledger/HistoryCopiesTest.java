@@ -15,12 +15,14 @@ import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.ledger.backup.Backup;
 
 /** The history is the same on every replica, however it got there. */
+@Tag("cluster")
 class HistoryCopiesTest {
     private static final String[] ALL = {"a", "b", "c"};
     private static final int SHARD = Terms.shardOf("sale", TestFleet.SHARDS);

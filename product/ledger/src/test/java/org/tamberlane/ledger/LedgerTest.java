@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tamberlane.escrow.Terms;
 
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("cluster")
 class LedgerTest {
     private static final String[] ALL = {"a", "b", "c"};
     static final String CAMPAIGN = """

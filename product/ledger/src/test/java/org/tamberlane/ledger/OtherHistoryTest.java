@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -22,6 +23,7 @@ import org.tamberlane.ledger.backup.Backup;
 
 /** An operator's slips with {@code ledger init} and {@code ledger restore}. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("cluster")
 class OtherHistoryTest {
     private static final String[] ALL = {"a", "b", "c"};
     private static final String FOREIGN = "another founding, restore or backup";

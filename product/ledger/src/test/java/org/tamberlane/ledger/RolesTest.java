@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.CampaignWrite;
@@ -28,6 +29,7 @@ import org.tamberlane.node.link.Links;
 import org.tamberlane.node.tls.NodeCertificate;
 
 /** What each certificate can do to the books through a ledger node's link port. A bidder's gets no link at all. */
+@Tag("cluster")
 class RolesTest {
     private static final Command STOP = new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", true);
 

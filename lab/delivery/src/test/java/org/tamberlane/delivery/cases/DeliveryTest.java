@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
 
 /** The delivery targets, on a fleet small enough to be quick. All time here is virtual. */
+@Tag("slow")
 class DeliveryTest {
     private static final Case.Size SIZE = new Case.Size(40, 200, 600, 7);
 

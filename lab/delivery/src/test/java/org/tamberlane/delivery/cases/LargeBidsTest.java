@@ -6,6 +6,7 @@ import static org.tamberlane.delivery.market.Line.DOLLAR;
 
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.tamberlane.delivery.market.Market;
 import org.tamberlane.simulator.world.BidderNode;
 
 /** Impressions that count as many. Every bid wins, and all time is virtual. */
+@Tag("slow")
 class LargeBidsTest {
     private Market market = new Market(12, SteadyCases.NOON, 7);
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,8 @@ import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
 
 /** The pacing targets, on a fleet small enough to be quick. All time here is virtual. */
+@Tag("slow")
+@Tag("processors-8")
 class PacingTest {
     private static final Case.Size SIZE = new Case.Size(12, 20, 600, 7);
     private static final Case.Size SHORT = new Case.Size(12, 20, 180, 7);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -27,6 +28,7 @@ import org.tamberlane.exchange.record.Recording;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class ExchangeTest {
     private static final WorkloadSpec HALF_WIN =
             WorkloadSpec.standard(1).with("win_share", 0.5).with("max_notice_delay_seconds", 0);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -23,6 +24,8 @@ import org.tamberlane.simulator.world.BadSnapshotException;
 
 /** Removes each rule of the protocol in turn, and requires the simulator to find a broken promise. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+@Tag("processors-8")
 class RemovedRulesTest {
     private static final int MOST_SEEDS = 3_000;
     private static final int MOST_LONG_SEEDS = 6;

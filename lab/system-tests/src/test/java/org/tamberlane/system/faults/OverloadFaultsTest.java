@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.command.ClusterFile.Node;
@@ -16,6 +17,7 @@ import org.tamberlane.exchange.play.Phase;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.system.TestCluster;
 
+@Tag("processors-16")
 class OverloadFaultsTest {
     /** Makes each win cost the ledger many times as much, so that one machine can bring more than it commits. */
     private static final String INTERPRETED_BOOKS = Stream.of(

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.Books;
@@ -41,6 +42,7 @@ import org.tamberlane.ledger.blocks.Segments;
  * every day, and there is a snapshot each day and a restart every fiftieth. {@code tamberlane.history-campaigns} and
  * {@code tamberlane.history-days} set the size.
  */
+@Tag("slow")
 class LongHistoryTest {
     private static final int CAMPAIGNS = Integer.getInteger("tamberlane.history-campaigns", 20);
     private static final int DAYS = Integer.getInteger("tamberlane.history-days", 110);

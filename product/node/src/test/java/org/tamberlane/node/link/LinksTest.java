@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,7 @@ import org.tamberlane.node.config.TlsFiles;
 import org.tamberlane.node.tls.NodeCertificate;
 
 @Timeout(60)
+@Tag("slow")
 class LinksTest {
     private static final class Heard implements LinkListener {
         final BlockingQueue<Link> opened = new LinkedBlockingQueue<>();

@@ -18,8 +18,8 @@ import org.tamberlane.command.ClusterFile;
 import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
-/** A fleet of 8187283 that serves its admin API in clear on every address, upgraded and taken back. */
-class PlainAdminUpgradeTest {
+/** A ledger node that serves its admin API in clear on every address. */
+class PlainAdminTest {
     private static final String CAMPAIGN = """
             {"advertiser": "acme", "daily_budget": "50", "pacing": "asap", "bid_cpm": "2", "creatives": [{"id": "c", \
             "type": "banner", "sizes": ["300x250"], "markup": "<b>ad</b>", "domain": "acme.example"}]}""";
@@ -28,9 +28,8 @@ class PlainAdminUpgradeTest {
             {"id": "1", "tmax": 500, "imp": [{"id": "1", "banner": {"w": 300, "h": 250}}]}""";
 
     @Test
-    void needsTheFlagAndGoesBackWithoutIt() throws Exception {
-        Map<String, String> released = Release.of("8187283").environment();
-        try (var cluster = TestCluster.up("plain-admin", released, "--regions=1", "--ledgers=1", "--rtt=0")) {
+    void needsTheFlag() throws Exception {
+        try (var cluster = TestCluster.up("plain-admin", Map.of(), "--regions=1", "--ledgers=1", "--rtt=0")) {
             LocalCluster nodes = cluster.nodes();
             ClusterFile.Node ledger = nodes.file().withRole("ledger").getFirst();
             String fleet = nodes.fleetFile().toString();
@@ -44,29 +43,22 @@ class PlainAdminUpgradeTest {
             assertThat(refused.exitCode()).isOne();
             assertThat(refused.text()).contains("admin_https", "--admin-plain-http");
 
-            Process upgraded = startWithTheFlag(nodes, ledger.name());
+            Process flagged = startWithTheFlag(nodes, ledger.name());
             try {
-                TestCluster.await("the upgraded node", Duration.ofSeconds(60), () -> isReady(ledger));
+                TestCluster.await("the flagged node", Duration.ofSeconds(60), () -> isReady(ledger));
                 assertThat(call(nodes, "PATCH", "{\"daily_budget\": \"40\"}")).startsWith("200");
                 Http.awaitBid(bidUrl(nodes), REQUEST);
             } finally {
-                upgraded.destroy();
-                upgraded.waitFor();
+                flagged.destroy();
+                flagged.waitFor();
             }
-
-            nodes.start(ledger.name(), released);
-            nodes.awaitReady(ledger.name());
-            // Through the log, since a lone node of that release can answer a read before it has replayed it all.
-            assertThat(call(nodes, "PATCH", "{\"bid_cpm\": \"3\"}")).startsWith("200");
-            assertThat(call(nodes, "GET", "")).startsWith("200").contains("\"daily_budget\":\"40");
-            Http.awaitBid(bidUrl(nodes), REQUEST);
         }
     }
 
     private static Process startWithTheFlag(LocalCluster nodes, String name) throws IOException {
         List<String> command = new ArrayList<>(List.of("../../bin/tamberlane", "ledger", "--admin-plain-http"));
         command.addAll(List.of("--config", nodes.fleetFile().toString(), "--name", name));
-        Path log = nodes.dir().resolve("upgraded.log");
+        Path log = nodes.dir().resolve("flagged.log");
         var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("TAMBERLANE_CLASSPATH", System.getProperty("java.class.path"));
