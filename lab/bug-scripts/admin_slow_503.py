@@ -2,7 +2,7 @@
 """R6: a node that can't get an edit to a majority says so within 0.5 s.
 
 Patches, and then bulk edits, arrive steadily at one node, and the two other replicas freeze. The three are 150 ms
-apart. Each 503 to a patch is timed from its request, and each to a bulk edit from the freeze, if that is later.
+apart. Each 503 is timed from its request, or from the freeze if that is later.
 With --control the calls begin 3 s after the freeze.
 """
 
@@ -54,8 +54,7 @@ def check() -> str:
                 lost = time.monotonic()
                 time.sleep(3 if CONTROL else 0)
                 ended = [each.result() for each in calls + stream(2)]
-            since = lost if kind == "bulk" else 0
-            slowest[kind].append(max(end - max(began, since) for status, began, end in ended if status != 200))
+            slowest[kind].append(max(end - max(began, lost) for status, began, end in ended if status != 200))
         figures = "; ".join(f"{kind}: " + ", ".join(f"{s:.2f}" for s in times) for kind, times in slowest.items())
         # The median, so that one stall of the machine decides nothing.
         late = [kind for kind, times in slowest.items() if sorted(times)[ROUNDS // 2] > LIMIT_S]

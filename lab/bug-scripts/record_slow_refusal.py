@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that can't get an edit to a majority says so within 0.5 s (R6).
+"""A node that can't get an edit to a majority says so within 0.5 s of the edit's arrival, or of a later loss (R6).
 
 A pause goes to the furthest follower, and the other ledger nodes freeze 0.2 s later, when they have heard of it but
 it is not yet confirmed. With --control they freeze 0.2 s before it is sent.
@@ -34,13 +34,14 @@ def check() -> str:
             sender = threading.Timer(0.2 if CONTROL else 0, lambda: calls.append(cut()))
             sender.start()
             time.sleep(0 if CONTROL else 0.2)
+            lost = time.monotonic()
             with ExitStack() as frozen:
                 for node in sorted(cluster.ledgers, key=lambda node: node != leader):
                     if node != taker:
                         frozen.enter_context(node.frozen())
                 sender.join()
             if calls[0].status == 503:
-                times.append(calls[0].answered - calls[0].sent)
+                times.append(calls[0].answered - max(calls[0].sent, lost))
             if len(times) == ROUNDS:
                 break
             time.sleep(2)

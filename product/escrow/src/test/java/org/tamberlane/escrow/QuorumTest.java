@@ -1,7 +1,7 @@
 package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +51,6 @@ class QuorumTest {
     private FeedPosition applied = FeedPosition.START;
     private @Nullable String leader;
     private boolean ticksWithQueries = true;
-    private boolean takesStops = true;
     private long noteDelayMillis;
     private int queries;
     private long nowNanos;
@@ -136,14 +135,6 @@ class QuorumTest {
     }
 
     @Test
-    void aBrokerThatWouldPassOverANarrowStopLosesItsPermit() {
-        takesStops = false;
-        replicas.get("a").hold(EditScope.stopSwitch(EXCHANGE), false, nowNanos);
-        run(1_700);
-        assertThat(permitMillis()).isNotPositive();
-    }
-
-    @Test
     void aNodeThatDiesAsItSpreadsABulkEditsHoldStopsNoBrokerThatHasTheEdit() {
         PendingEdit edit = arrive(EditScope.BULK);
         edit.propose(100, false, nowNanos);
@@ -158,7 +149,7 @@ class QuorumTest {
     }
 
     @Test
-    void knownIssueABrokerThatLacksABulkEditLosesItsPermitInALongElection() {
+    void aBrokerThatLacksABulkEditLosesItsPermitInALongElection() {
         PendingEdit edit = arrive(EditScope.BULK);
         edit.propose(100, false, nowNanos);
         edit.committed(new FeedPosition(9, 0));
@@ -172,7 +163,9 @@ class QuorumTest {
         run(500);
 
         assertThat(permitMillis()).isPositive();
-        expectToFail(() -> assertThat(withoutEditMillis).isPositive());
+        assertThat(withoutEditMillis)
+                .as("any campaign may have been cut by an edit that was acknowledged")
+                .isNotPositive();
     }
 
     @Test
@@ -335,7 +328,11 @@ class QuorumTest {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.allowLateHold(!cuts, nowNanos);
         edit.propose(100, cuts, nowNanos);
+        noteDelayMillis = 600;
+        run(10);
+        noteDelayMillis = 0;
         nowNanos += 600 * MILLI;
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.WAIT);
         replicas.get("a").tick(nowNanos);
 
         assertThat(edit.next(nowNanos)).isEqualTo(Step.WAIT);
@@ -364,9 +361,49 @@ class QuorumTest {
         assertThat(stepsIn(edit, 500)).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);
     }
 
-    /** Expected to fail, as a fix would have the cut sent. It could then not take hold within 2 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 300, 400, 600, 790, 1_000})
+    void aCutWhoseNodePausesBeforeItsHoldLeavesEndsEveryPermitWithinTwoSecondsOrIsRefused(int pauseMillis) {
+        long arrivedNanos = nowNanos;
+        carries = within("b", "c", "d", "e", BROKER);
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        ticksWithQueries = false;
+        run(pauseMillis);
+
+        // The hold gets through just as the broker's region is cut off.
+        carries = within("a", "b", "c", "d", "e");
+        replicas.get("a").tick(nowNanos);
+        List<Step> steps = stepsIn(edit, 400);
+
+        if (pauseMillis < Terms.HOLD_MILLIS) {
+            assertThat(steps).contains(Step.SEND);
+            assertThat((poll.untilNanos(loggedNanos) - arrivedNanos) / MILLI).isLessThan(Terms.CUT_MILLIS);
+        } else {
+            assertThat(steps).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);
+        }
+    }
+
     @Test
-    void knownIssueACutIsRefusedByAMajorityThatAnswersLate() {
+    void aNodeThatKeepsStandingStillRefusesACutInTheEnd() {
+        carries = within("a", "b");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        for (int tick = 0; tick < 8; tick++) {
+            nowNanos += 250 * MILLI;
+            replicas.get("a").tick(nowNanos);
+        }
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void timeLimitsThatDoNotAddUpAreRefused() {
+        assertThatThrownBy(() -> Terms.requireWithin("a cut", 2_000, 840, 1_500))
+                .hasMessage("a cut may take [840, 1500], which passes 2000");
+    }
+
+    /** Nothing shows that it would take hold within 2 s. */
+    @Test
+    void aCutIsRefusedByAMajorityThatAnswersLate() {
         PendingEdit edit = arriveWhileAnswersTake(600);
         edit.propose(100, true, nowNanos);
 
@@ -395,26 +432,35 @@ class QuorumTest {
         assertThat(stepsIn(edit, 3_000)).doesNotContain(Step.NO_MAJORITY);
     }
 
-    @Test
-    void aBulkEditIsRefusedSoonOnceItHasNeitherLeaderNorMajority() {
-        leader = "c";
-        carries = within("a", "b");
-        PendingEdit committing = arrive(EditScope.BULK);
-        committing.propose(100, false, nowNanos);
-        PendingEdit settling = arrive(EditScope.BULK);
-        settling.propose(100, false, nowNanos);
-        settling.committed(new FeedPosition(9, 0));
-        settling.close(nowNanos);
-        assertThat(stepsIn(committing, 1_000)).doesNotContain(Step.NO_MAJORITY);
-        assertThat(stepsIn(settling, 1_000)).doesNotContain(Step.NO_MAJORITY);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBulkEditIsRefusedWithinHalfASecondOfLosingItsMajority(boolean isCommitted) {
+        leader = "b";
+        PendingEdit edit = arrive(EditScope.BULK);
+        edit.propose(100, false, nowNanos);
+        assertThat(stepsIn(edit, 1_000)).doesNotContain(Step.NO_MAJORITY);
 
-        leader = null;
-        for (PendingEdit edit : List.of(committing, settling)) {
-            assertThat(stepsIn(edit, 800)).endsWith(Step.NO_MAJORITY);
+        carries = within("a", "b");
+        if (isCommitted) {
+            edit.committed(new FeedPosition(9, 0));
             edit.close(nowNanos);
         }
+        assertThat(stepsIn(edit, 500)).endsWith(Step.NO_MAJORITY);
+        edit.close(nowNanos);
         run(7_000);
         assertThat(replicas.get("a").hasPendingHolds()).isFalse();
+    }
+
+    @Test
+    void newCampaignsAreRefusedOnceTheyHaveNeitherLeaderNorMajority() {
+        leader = "c";
+        carries = within("a", "b");
+        PendingEdit edit = arrive(EditScope.BULK_CREATION);
+        edit.propose(100, false, nowNanos);
+        assertThat(stepsIn(edit, 1_000)).doesNotContain(Step.NO_MAJORITY);
+
+        leader = null;
+        assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
     }
 
     @Test
@@ -531,11 +577,7 @@ class QuorumTest {
             QuorumMessage.PermitQuery query = poll.ask(applied, nowNanos);
             if (query != null) {
                 queries++;
-                replicas.keySet()
-                        .forEach(name -> send(
-                                BROKER,
-                                name,
-                                new QuorumMessage.PermitQuery(0, query.id(), query.applied(), takesStops)));
+                replicas.keySet().forEach(name -> send(BROKER, name, query));
                 if (ticksWithQueries) {
                     replicas.values().forEach(replica -> replica.tick(nowNanos));
                 }

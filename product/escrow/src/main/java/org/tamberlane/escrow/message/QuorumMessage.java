@@ -7,12 +7,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** What gives permits and carries edits with no leader in reach. */
 public sealed interface QuorumMessage extends Message {
-    /**
-     * Broker to every replica, repeated: asks whether its bidders may go on.
-     *
-     * @param takesStops the broker obeys {@link PermitVote#stops}. An older one gets a shorter permit in their place
-     */
-    record PermitQuery(int shard, long id, FeedPosition applied, boolean takesStops) implements QuorumMessage {
+    /** Broker to every replica, repeated: asks whether its bidders may go on. */
+    record PermitQuery(int shard, long id, FeedPosition applied) implements QuorumMessage {
         @Override
         public MessageType type() {
             return MessageType.PERMIT_QUERY;
@@ -20,11 +16,12 @@ public sealed interface QuorumMessage extends Message {
 
         @Override
         public void write(WireWriter out, int format) {
-            out.number(id).record(applied, FeedPosition::write).flag(takesStops);
+            // Without the flag, a replica of format 6 would vote a shorter permit in place of its stops.
+            out.number(id).record(applied, FeedPosition::write).flag(true);
         }
 
         static PermitQuery read(WireReader in, int shard) {
-            return new PermitQuery(shard, in.number(), in.record(FeedPosition::read), in.more() && in.flag());
+            return new PermitQuery(shard, in.number(), in.record(FeedPosition::read));
         }
     }
 
@@ -83,7 +80,7 @@ public sealed interface QuorumMessage extends Message {
                     in.amount(),
                     in.choice(ROUTES),
                     in.index(),
-                    in.more() ? in.record(Stops::read) : Stops.NONE);
+                    in.record(Stops::read));
         }
     }
 
@@ -94,7 +91,7 @@ public sealed interface QuorumMessage extends Message {
      * @param urgent bidding for the campaign is to stop at once
      * @param settledAt how far a broker must have come to have the edit; null until that is committed
      * @param andNewer it holds every campaign of a higher number too
-     * @param only the regions and exchanges that it is about. An older replica takes it to be about all
+     * @param only the regions and exchanges that it is about
      */
     record Hold(
             int shard,
@@ -132,7 +129,7 @@ public sealed interface QuorumMessage extends Message {
                     in.flag(),
                     in.optional(FeedPosition::read),
                     in.flag(),
-                    in.more() ? in.record(Stops::read) : Stops.EVERYTHING);
+                    in.record(Stops::read));
         }
     }
 
@@ -141,6 +138,7 @@ public sealed interface QuorumMessage extends Message {
      *
      * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the hold.
      * @param gated the replica takes no entries yet, so it can't help to commit the edit
+     * @param ageNanos for how long the replica has had it, which shows that it came in time even if its first note did not
      */
     record HoldNoted(
             int shard,
@@ -149,7 +147,8 @@ public sealed interface QuorumMessage extends Message {
             boolean settled,
             List<List<String>> memberLists,
             long sinceNanos,
-            boolean gated)
+            boolean gated,
+            long ageNanos)
             implements QuorumMessage {
         @Override
         public MessageType type() {
@@ -159,7 +158,7 @@ public sealed interface QuorumMessage extends Message {
         @Override
         public void write(WireWriter out, int format) {
             writeMemberLists(out.number(id).number(sentNanos).flag(settled), memberLists);
-            out.number(sinceNanos).flag(gated);
+            out.number(sinceNanos).flag(gated).number(ageNanos);
         }
 
         static HoldNoted read(WireReader in, int shard) {
@@ -170,7 +169,8 @@ public sealed interface QuorumMessage extends Message {
                     in.flag(),
                     readMemberLists(in),
                     in.number(),
-                    in.more() && in.flag());
+                    in.flag(),
+                    in.more() ? in.amount() : 0);
         }
     }
 

@@ -31,6 +31,12 @@ final class HoldBoard {
      */
     private static final long PATIENCE_NANOS = 800 * Terms.NANOS_PER_MILLI;
 
+    static {
+        // The next vote names what is held, and must reach the bidder while the permit that did not grow still runs.
+        long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
+        Terms.requireWithin("naming what is held", PERMIT_NANOS, PATIENCE_NANOS, PermitPoll.ASK_NANOS, 2 * tripNanos);
+    }
+
     private record Entry(Hold hold, long firstNanos, long lastNanos) {
         Place place() {
             FeedPosition settledAt = hold.settledAt();
@@ -89,7 +95,7 @@ final class HoldBoard {
             if (isDue && hold.campaign() != Hold.EVERY_CAMPAIGN) {
                 held.add(hold.campaign());
                 heldFrom = hold.andNewer() ? Math.min(heldFrom, hold.campaign()) : heldFrom;
-            } else if (isDue && !hold.only().everything() && query.takesStops()) {
+            } else if (isDue && !hold.only().everything()) {
                 stops = stops.and(hold.only());
             } else {
                 permitNanos = Math.min(permitNanos, Math.max(0, PERMIT_NANOS - ageNanos));

@@ -12,6 +12,9 @@ import org.tamberlane.escrow.message.FeedPosition;
 public final class PendingEdit {
     public static final long COMMIT_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
 
+    /** How often the caller must ask for the {@link #next} step while it waits. */
+    public static final long CHECK_NANOS = 25 * Terms.NANOS_PER_MILLI;
+
     private static final long SETTLE_NANOS = 5_000 * Terms.NANOS_PER_MILLI;
     private static final long RETRY_NANOS = 50 * Terms.NANOS_PER_MILLI;
 
@@ -19,6 +22,17 @@ public final class PendingEdit {
     private static final long RESEND_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
     private static final int SMALL_BYTES = 32 << 10;
+
+    static {
+        long refusalNanos = Terms.REFUSAL_MILLIS * Terms.NANOS_PER_MILLI;
+        long holdNanos = Terms.HOLD_MILLIS * Terms.NANOS_PER_MILLI;
+        long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
+        long silenceNanos = Attendance.SILENT_TICKS * ReplicaEndpoint.TICK_NANOS;
+        Terms.requireWithin("a hold's second copy", holdNanos, ReplicaEndpoint.TICK_NANOS, tripNanos);
+        Terms.requireWithin("a refusal on arrival", refusalNanos, holdNanos, CHECK_NANOS);
+        // A lost replica's last note is still on its way.
+        Terms.requireWithin("a refusal after a loss", refusalNanos, tripNanos / 2, silenceNanos, CHECK_NANOS);
+    }
 
     /** What the caller must do. */
     public enum Step {
@@ -42,8 +56,11 @@ public final class PendingEdit {
     private final ReplicaEndpoint endpoint;
     private final EditScope scope;
     private final Runnable onProgress;
-    private final RollCall rollCall;
     private @Nullable PendingHold hold;
+
+    /** For an edit that has no hold to judge its majority by. It forbids no bid. */
+    private @Nullable PendingHold rollCall;
+
     private Phase phase = Phase.PLANNING;
     private long phaseNanos;
     private @Nullable FeedPosition committedAt;
@@ -60,7 +77,6 @@ public final class PendingEdit {
         this.endpoint = endpoint;
         this.scope = scope;
         this.onProgress = onProgress;
-        rollCall = new RollCall(endpoint);
         hold = scope.isHeldOnArrival() ? newHold(nowNanos) : null;
     }
 
@@ -74,6 +90,9 @@ public final class PendingEdit {
         phaseNanos = nowNanos;
         sendNanos = nowNanos;
         small = bytes <= SMALL_BYTES;
+        if (hold == null && rollCall == null) {
+            rollCall = endpoint.hold(EditScope.NOTHING, true, nowNanos);
+        }
         if (recalls && hold != null) {
             endpoint.makeUrgent(hold, nowNanos);
         }
@@ -104,7 +123,10 @@ public final class PendingEdit {
 
     /** No more commands follow. A hold is left to run out if a command may yet commit, and otherwise settled. */
     public void close(long nowNanos) {
-        rollCall.end(nowNanos);
+        if (rollCall != null) {
+            endpoint.settle(rollCall, FeedPosition.START, nowNanos);
+            rollCall = null;
+        }
         if (phase == Phase.COMMITTING && hold != null) {
             endpoint.abandon(hold, nowNanos);
         } else if (phase == Phase.PLANNING) {
@@ -126,7 +148,7 @@ public final class PendingEdit {
         return switch (phase) {
             case PLANNING -> committedAt != null ? Step.PROCEED : whenHeld(nowNanos);
             case COMMITTING -> {
-                Step held = hold == null && rollCall.fails(nowNanos) ? Step.NO_MAJORITY : whenHeld(nowNanos);
+                Step held = failsRollCall(nowNanos) ? Step.NO_MAJORITY : whenHeld(nowNanos);
                 if (held != Step.NO_MAJORITY && nowNanos - phaseNanos >= COMMIT_NANOS) {
                     yield Step.NO_COMMIT;
                 }
@@ -134,14 +156,10 @@ public final class PendingEdit {
             }
             case SETTLING -> {
                 if (hold == null || hold.isAcknowledgeable()) {
-                    rollCall.end(nowNanos);
                     yield Step.PROCEED;
                 }
-                if (nowNanos - phaseNanos < SETTLE_NANOS && !rollCall.fails(nowNanos)) {
-                    yield Step.WAIT;
-                }
-                rollCall.end(nowNanos);
-                yield Step.NO_MAJORITY;
+                boolean givesUp = nowNanos - phaseNanos >= SETTLE_NANOS || hold.isUnanswered(nowNanos);
+                yield givesUp ? Step.NO_MAJORITY : Step.WAIT;
             }
         };
     }
@@ -151,6 +169,13 @@ public final class PendingEdit {
         PendingHold made = endpoint.hold(scope, scope.equals(EditScope.NOTHING), nowNanos);
         made.onProgress(onProgress);
         return made;
+    }
+
+    /** New campaigns stop no bid and are in no hurry, so they go on for as long as a leader is in reach. */
+    private boolean failsRollCall(long nowNanos) {
+        return rollCall != null
+                && rollCall.lacksMajority(nowNanos)
+                && (!scope.equals(EditScope.BULK_CREATION) || endpoint.view().leader() == null);
     }
 
     private Step whenHeld(long nowNanos) {

@@ -13,20 +13,22 @@ import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.QuorumMessage.Hold;
 import org.tamberlane.escrow.message.QuorumMessage.HoldNoted;
 
-/** A hold at the node that took the edit.  */
+/**
+ * A hold at the node that took the edit. A replica has it <i>promptly</i> if it is known to have had it within
+ * {@link Terms#HOLD_MILLIS} of the edit's arrival, on real time. Only such replicas bound how long a cut takes.
+ */
 public final class PendingHold {
-    /** Two round trips to the furthest region. The rest of half a second is for a node whose code is cold to say no. */
-    public static final long NOTE_NANOS = 340 * Terms.NANOS_PER_MILLI;
+    private static final long PROMPT_NANOS = Terms.HOLD_MILLIS * Terms.NANOS_PER_MILLI;
 
-    /** A node that stands still gets an edit only as it wakes, so up to this much of its pauses is added to that. */
-    private static final long MOST_PAUSED_NANOS = 500 * Terms.NANOS_PER_MILLI;
+    /** A node that keeps standing still gives up after this many ticks. */
+    private static final int MOST_WAITED_TICKS = 8;
 
     private final int shard;
     private final long id;
     private final EditScope scope;
     private final long startNanos;
     private final Map<String, Long> notedNanosByReplica = new HashMap<>();
-    /** The replicas that noted it in time, each with its {@link HoldNoted#sinceNanos}. */
+    /** The replicas that had it promptly, each with its {@link HoldNoted#sinceNanos}. */
     private final Map<String, Long> sinceNanosByPromptReplica = new HashMap<>();
     /**
      * Notes from those that have had it ever since. Any other replica counts its age from later, and so lets permits run
@@ -40,7 +42,10 @@ public final class PendingHold {
     private final Set<List<String>> memberLists = new LinkedHashSet<>();
     private int ticks;
     private long tickedNanos;
-    private long pausedNanos;
+
+    /** When the edit arrived, or this node last woke from a pause. */
+    private long wokeNanos;
+
     private boolean mayBeLate;
     private boolean urgent;
     private boolean noted;
@@ -52,6 +57,7 @@ public final class PendingHold {
     PendingHold(int shard, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
         this.startNanos = nowNanos;
         this.tickedNanos = nowNanos;
+        this.wokeNanos = nowNanos;
         this.attendance = attendance;
         this.mayBeLate = scope.equals(EditScope.NOTHING);
         this.shard = shard;
@@ -75,11 +81,18 @@ public final class PendingHold {
      * majority must also have noted it in time, and be known to keep it still.
      */
     public boolean lacksMajority(long nowNanos) {
-        if (!noted && isPrompt(nowNanos)) {
+        if (!noted && awaitsFirstNotes(nowNanos)) {
             return false;
         }
         boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
         return !isKept || !Majorities.agree(memberLists, this::mayCommit);
+    }
+
+    /** For an edit that is committed, and so needs only its notes. */
+    boolean isUnanswered(long nowNanos) {
+        return !awaitsFirstNotes(nowNanos)
+                && !Majorities.agree(
+                        memberLists, replica -> attendance.isAnswering(replica) || knowItIsSettled.contains(replica));
     }
 
     void allowLate(boolean allowed, long nowNanos) {
@@ -92,7 +105,7 @@ public final class PendingHold {
     }
 
     void tick(long nowNanos) {
-        pausedNanos = pausedBy(nowNanos);
+        wokeNanos = isWaking(nowNanos) ? nowNanos : wokeNanos;
         tickedNanos = nowNanos;
         ticks++;
     }
@@ -128,7 +141,7 @@ public final class PendingHold {
 
     void hear(String replica, HoldNoted note, long nowNanos) {
         notedNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
-        if (isPrompt(nowNanos)) {
+        if (nowNanos - note.ageNanos() - startNanos <= PROMPT_NANOS) {
             sinceNanosByPromptReplica.put(replica, note.sinceNanos());
         }
         if (Objects.equals(sinceNanosByPromptReplica.get(replica), note.sinceNanos())) {
@@ -152,9 +165,8 @@ public final class PendingHold {
     }
 
     private void count(long nowNanos) {
-        if (!noted
-                && (mayBeLate || isPrompt(nowNanos))
-                && Majorities.agree(memberLists, notedNanosByReplica::containsKey)) {
+        Map<String, Long> counted = mayBeLate ? notedNanosByReplica : sinceNanosByPromptReplica;
+        if (!noted && Majorities.agree(memberLists, counted::containsKey)) {
             noted = true;
             onProgress.run();
         }
@@ -169,14 +181,14 @@ public final class PendingHold {
         return attendance.isAnswering(replica) && (ticks < Attendance.SILENT_TICKS || !gated.contains(replica));
     }
 
-    private boolean isPrompt(long nowNanos) {
-        return nowNanos - startNanos <= NOTE_NANOS + pausedBy(nowNanos);
+    /** Notes that lay unread through a pause prove nothing, but the next ones may, by their ages. */
+    private boolean awaitsFirstNotes(long nowNanos) {
+        return ticks < MOST_WAITED_TICKS && (nowNanos - wokeNanos <= PROMPT_NANOS || isWaking(nowNanos));
     }
 
     /** A tick that is left out shows a pause. */
-    private long pausedBy(long nowNanos) {
-        long lateNanos = nowNanos - tickedNanos - ReplicaEndpoint.TICK_NANOS;
-        return Math.min(pausedNanos + (lateNanos >= ReplicaEndpoint.TICK_NANOS ? lateNanos : 0), MOST_PAUSED_NANOS);
+    private boolean isWaking(long nowNanos) {
+        return nowNanos - tickedNanos >= 2 * ReplicaEndpoint.TICK_NANOS;
     }
 
     private boolean isNotedShortlyBefore(Map<String, Long> notes, long nanos) {

@@ -22,7 +22,7 @@ import org.tamberlane.escrow.message.Stops;
  * send the leader's messages to. Times are the broker's monotonic clock.
  */
 public final class PermitPoll {
-    private static final long ASK_NANOS = 150 * Terms.NANOS_PER_MILLI;
+    static final long ASK_NANOS = 150 * Terms.NANOS_PER_MILLI;
 
     /** While every vote is for a full permit, which then has time to spare. */
     private static final long CALM_ASK_NANOS = 250 * Terms.NANOS_PER_MILLI;
@@ -32,6 +32,14 @@ public final class PermitPoll {
     private static final long FRESH_NANOS = 600 * Terms.NANOS_PER_MILLI;
 
     private static final int REMEMBERED_QUERIES = (int) (PERMIT_NANOS / ASK_NANOS);
+
+    static {
+        long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
+        long lowNanos = Terms.LOW_PERMIT_MILLIS * Terms.NANOS_PER_MILLI;
+        Terms.requireWithin("the next vote", FRESH_NANOS, CALM_ASK_NANOS, tripNanos);
+        // Or a bidder at a far broker would look for another while all is well.
+        Terms.requireWithin("the next permit", PERMIT_NANOS - lowNanos, CALM_ASK_NANOS, 2 * tripNanos);
+    }
 
     /** A replica's latest vote. */
     public record Ballot(String replica, PermitVote vote, long askedNanos, long heardNanos) {
@@ -76,7 +84,7 @@ public final class PermitPoll {
         if (askedNanosById.size() > REMEMBERED_QUERIES) {
             askedNanosById.removeFirstLong();
         }
-        return new PermitQuery(shard, nextId++, applied, true);
+        return new PermitQuery(shard, nextId++, applied);
     }
 
     public void hear(String replica, PermitVote vote, long nowNanos) {

@@ -170,7 +170,8 @@ public final class ReplicaEndpoint {
                 hold.settledAt() != null,
                 board.memberLists(now, nowNanos),
                 sinceNanos,
-                now.gated());
+                now.gated(),
+                nowNanos - sinceNanos);
     }
 
     private void passToLeader(String broker, Message message) {

@@ -66,7 +66,7 @@ class WireTest {
                                 new ClaimGroup(1, 2, 3, IntList.of(0, 1, 9)),
                                 new ClaimGroup(4, 0, Long.MAX_VALUE, IntList.of(5, 70_000)))),
                 new NoticeMessage.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
-                new QuorumMessage.PermitQuery(1, -2, new FeedPosition(3, 4), true),
+                new QuorumMessage.PermitQuery(1, -2, new FeedPosition(3, 4)),
                 new QuorumMessage.PermitVote(
                         1,
                         -2,
@@ -88,7 +88,7 @@ class WireTest {
                         false,
                         new Stops(false, List.of("a"), List.of("b"))),
                 new QuorumMessage.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
-                new QuorumMessage.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true),
+                new QuorumMessage.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true, 5),
                 new QuorumMessage.Forward(1, "broker", new DefinitionMessage.FetchDefinitions(1, 2, false)),
                 new QuorumMessage.Return(1, "broker", new LeaseMessage.Ended(1, 2)));
     }
@@ -112,23 +112,17 @@ class WireTest {
     }
 
     @Test
-    void anOlderNodesHoldIsAboutEverythingAndItsQueryTakesNoStops() {
+    void aNoteFromFormat6HasNoAge() {
         var out = new WireWriter().header(Format.RECORDS);
         out.record(
                 0,
-                (hold, _) -> hold.number(1)
-                        .number(2)
-                        .number(QuorumMessage.Hold.EVERY_CAMPAIGN)
-                        .flag(false)
-                        .flag(false)
-                        .flag(false));
-        out.record(0, (query, _) -> query.number(1).record(FeedPosition.START, FeedPosition::write));
+                (note, _) ->
+                        note.number(1).number(2).flag(false).number(0).number(3).flag(true));
         var in = new WireReader(out.toBytes());
         in.header("test");
 
-        assertThat(in.record(hold -> QuorumMessage.Hold.read(hold, 0)).only()).isEqualTo(Stops.EVERYTHING);
-        assertThat(in.record(query -> QuorumMessage.PermitQuery.read(query, 0)).takesStops())
-                .isFalse();
+        QuorumMessage.HoldNoted read = in.record(note -> QuorumMessage.HoldNoted.read(note, 0));
+        assertThat(read).isEqualTo(new QuorumMessage.HoldNoted(0, 1, 2, false, List.of(), 3, true, 0));
     }
 
     @Test

@@ -35,7 +35,7 @@ public final class ShardEndpoint {
     private static final Duration HOLD_GAP = Duration.ofMillis(25);
 
     /** For the time limits of edits, and changes of leader. Answers advance them sooner. */
-    private static final Duration EDIT_CHECK = Duration.ofMillis(25);
+    private static final Duration EDIT_CHECK = Duration.ofNanos(PendingEdit.CHECK_NANOS);
 
     private record Awaited(CompletableFuture<Void> done, BlockingEdit edit) {}
 
@@ -156,7 +156,7 @@ public final class ShardEndpoint {
         long term = log.term();
         List<String> members = log.members();
         if (log.electedTerm().isPresent()) {
-            return new ReplicaView(term, self, members, false);
+            return new ReplicaView(term, self, members, log.diskHangs());
         }
         String leader = log.leader();
         boolean reached = leader != null
