@@ -16,6 +16,7 @@ import static org.tamberlane.audit.check.Rule.DEFERRED_NOTICES_SAVED;
 import static org.tamberlane.audit.check.Rule.LATE_NOTICES_SAVED;
 import static org.tamberlane.audit.check.Rule.LIMIT_FOLLOWS_MONEY;
 import static org.tamberlane.audit.check.Rule.MONEY_RETURNS;
+import static org.tamberlane.audit.check.Rule.NO_FALL;
 import static org.tamberlane.audit.check.Rule.NO_GAP;
 import static org.tamberlane.audit.check.Rule.NO_LATE_BID;
 import static org.tamberlane.audit.check.Rule.WINS_CHARGED_ONCE;
@@ -309,6 +310,29 @@ class DoctoredRecordsTest {
             s.bid(1);
             s.fault(fault, 4, 10);
             s.decline(from, to, took);
+        });
+    }
+
+    @TestFactory
+    List<DynamicTest> falls() {
+        return List.of(
+                fall("a third for 3 s", VIOLATED, "kill:west-ledger", s -> s.declineEvery(3, 4, 7)),
+                fall("a third for 1 s", HELD, "kill:west-ledger", s -> s.declineEvery(3, 4, 5)),
+                fall("an eighth for 6 s", VIOLATED, "kill:west-ledger", s -> s.declineEvery(8, 4, 10)),
+                fall("a twelfth for 6 s", HELD, "kill:west-ledger", s -> s.declineEvery(12, 4, 10)),
+                fall("as many as before the fault", HELD, "kill:west-ledger", s -> s.declineEvery(3, 1, 10)),
+                fall("a region that is cut off", HELD, "partition:east", s -> s.declineEvery(3, 4, 12)),
+                fall("and falls after it is back", VIOLATED, "partition:east", s -> s.declineEvery(3, 4, 17)),
+                story("no fault", NO_FALL, NOT_EXERCISED, s -> s.bid(1)));
+    }
+
+    /** The fault lasts from 4 s to 10 s. */
+    private DynamicTest fall(String name, Verdict verdict, String fault, Consumer<Story> requests) {
+        return story(name, NO_FALL, verdict, s -> {
+            s.budget = 1_000 * BUDGET;
+            s.bid(0.5);
+            s.fault(fault, 4, 10);
+            requests.accept(s);
         });
     }
 

@@ -161,6 +161,18 @@ final class Story implements Ledger {
         }
     }
 
+    /** Fifty requests a second that the campaign wants, of which every {@code nth} gets a 204 and the rest a bid. */
+    void declineEvery(int nth, int from, int to) {
+        for (int request = 0; request < 50 * (to - from); request++) {
+            double at = from + request * 0.02;
+            if (request % nth == nth - 1) {
+                answer(at, 0, 0.001, ORDINARY, List.of());
+            } else {
+                bid(at);
+            }
+        }
+    }
+
     /** One poll a second. */
     void polls(int from, int to, long polledBudget, long limit, long held) {
         for (int at = from; at < to; at++) {

@@ -28,10 +28,7 @@ final class GapCheck {
             String lack = reach.faults().isEmpty() ? "no fault is on record" : "no campaign was fit to watch";
             return Finding.of(Rule.NO_GAP, new Tally(), false, lack);
         }
-        Set<String> maybeSpent = summary.accounts().stream()
-                .filter(account -> account.bidMoney > Math.min(account.budgetAtStart, account.totalBudget) / 4)
-                .map(account -> account.campaignDay.campaign())
-                .collect(Collectors.toSet());
+        Set<String> maybeSpent = maybeSpent(summary);
         var offences = new Tally();
         long worst = 0;
         for (Gap gap : summary.gaps().all()) {
@@ -55,14 +52,28 @@ final class GapCheck {
                         .formatted(Times.span(worst), summary.gaps().bidsWatched()));
     }
 
+    /** The campaigns that may have lacked money for want of budget. */
+    static Set<String> maybeSpent(Summary summary) {
+        return summary.accounts().stream()
+                .filter(account -> account.bidMoney > Math.min(account.budgetAtStart, account.totalBudget) / 4)
+                .map(account -> account.campaignDay.campaign())
+                .collect(Collectors.toSet());
+    }
+
+    /** When none of these bidders could be expected to bid. */
+    static List<Span> excuses(List<FleetNode> bidders, Reach reach) {
+        List<Span> excuses = new ArrayList<>();
+        reach.withoutMajority().forEach(span -> excuses.add(extended(span, LEDGER_RECOVERY)));
+        reach.withoutMajority(bidders).forEach(span -> excuses.add(extended(span, REGION_RECOVERY)));
+        return excuses;
+    }
+
     private static List<Span> unexcused(Gap gap, Reach reach) {
         List<FleetNode> bidders = gap.bidders().stream()
                 .map(name -> new FleetNode(name, "bidder", gap.region()))
                 .toList();
-        List<Span> excuses = new ArrayList<>();
+        List<Span> excuses = excuses(bidders, reach);
         excuses.add(new Span(0, reach.faults().getFirst().start()));
-        reach.withoutMajority().forEach(span -> excuses.add(extended(span, LEDGER_RECOVERY)));
-        reach.withoutMajority(bidders).forEach(span -> excuses.add(extended(span, REGION_RECOVERY)));
         excuses.add(new Span(Event.NEVER, Event.NEVER));
         excuses.sort(Comparator.comparingLong(Span::from));
         List<Span> left = new ArrayList<>();

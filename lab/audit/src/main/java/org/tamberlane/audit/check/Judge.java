@@ -66,6 +66,7 @@ public final class Judge {
         findings.addAll(heldMoney.findings());
         findings.add(writeOffs.finding());
         findings.add(GapCheck.finding(summary, reach));
+        findings.add(FallCheck.finding(summary, reach));
         findings.sort(Comparator.comparing(Finding::rule));
         return new Report(
                 findings,

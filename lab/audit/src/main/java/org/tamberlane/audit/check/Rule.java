@@ -12,7 +12,8 @@ public enum Rule {
     LATE_NOTICES_SAVED("Late notices are saved"),
     DEFERRED_NOTICES_SAVED("503'd notices are saved"),
     LIMIT_FOLLOWS_MONEY("Limits follow the money"),
-    NO_GAP("No gap in the bidding");
+    NO_GAP("No gap in the bidding"),
+    NO_FALL("No fall in the bidding");
 
     public final String title;
 

@@ -8,9 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.summary.Gaps;
+import org.tamberlane.audit.summary.Gaps.Demand;
 import org.tamberlane.audit.summary.Gaps.Gap;
 import org.tamberlane.audit.witness.Event.Edit;
 import org.tamberlane.exchange.record.Answer;
@@ -22,7 +24,7 @@ import org.tamberlane.exchange.workload.Workload;
 /**
  * Finds unbroken runs of requests that a region declined, or gave to a cheaper campaign, although an unpaced campaign
  * wanted them. Only prompt answers count: a slow one may be the deadline's doing, and silence says nothing of permits or
- * money. So a starved host, on either side, shows no gap.
+ * money. So a starved host, on either side, shows no gap. It also counts the wanted and the missed requests of each second.
  */
 public final class GapFinder {
     private static final int MOST_WATCHED = 32;
@@ -45,6 +47,7 @@ public final class GapFinder {
     /** A place is here from its first bid on. */
     private final Map<Place, Misses> missesByPlace = new HashMap<>();
 
+    private final Map<Place, Map<String, Demand>> demandsByPlace = new HashMap<>();
     private final List<Gap> gaps = new ArrayList<>();
     private long bidsWatched;
 
@@ -70,7 +73,10 @@ public final class GapFinder {
             }
         });
         finder.missesByPlace.forEach(finder::end);
-        return new Gaps(finder.bidsWatched, finder.gaps);
+        List<Demand> demands = finder.demandsByPlace.values().stream()
+                .flatMap(byBidder -> byBidder.values().stream())
+                .toList();
+        return new Gaps(finder.bidsWatched, finder.gaps, demands);
     }
 
     private void read(Part part, Answer answer) {
@@ -109,6 +115,7 @@ public final class GapFinder {
         Misses misses = missesByPlace.get(place);
         if (misses != null) {
             end(place, misses);
+            count(place, answer, false);
         }
     }
 
@@ -117,6 +124,7 @@ public final class GapFinder {
         if (misses == null) {
             return;
         }
+        count(place, answer, true);
         if (answer.endMicros() - misses.lastMicros > LONGEST_SILENCE_MICROS) {
             end(place, misses);
         }
@@ -125,6 +133,17 @@ public final class GapFinder {
         }
         misses.lastMicros = answer.endMicros();
         misses.bidders.add(answer.bidder().name());
+    }
+
+    private void count(Place place, Answer answer, boolean isMiss) {
+        long second = TimeUnit.MICROSECONDS.toSeconds(answer.endMicros());
+        demandsByPlace
+                .computeIfAbsent(place, _ -> new HashMap<>())
+                .computeIfAbsent(
+                        answer.bidder().name(),
+                        bidder -> new Demand(
+                                place.campaign, place.region, bidder, second, new ArrayList<>(), new ArrayList<>()))
+                .count(second, isMiss);
     }
 
     private void end(Place place, Misses misses) {
