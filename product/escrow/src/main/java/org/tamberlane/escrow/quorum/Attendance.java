@@ -2,30 +2,39 @@ package org.tamberlane.escrow.quorum;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.tamberlane.escrow.Terms;
 
 /** Which replicas are answering this one's holds, however late. One that is slow keeps answering, and one that is lost does not. */
 final class Attendance {
-    /** Silence is counted in ticks, so that a pause of this process is not taken for one of the others. */
-    static final int SILENT_TICKS = 4;
+    static final long SILENCE_NANOS = 350 * Terms.NANOS_PER_MILLI;
 
-    private final Map<String, Long> heardTickByReplica = new HashMap<>();
-    private long ticks;
+    /** On a clock that gains a tick at most while this process is paused, which is no silence of the others. */
+    private final Map<String, Long> heardNanosByReplica = new HashMap<>();
 
-    void tick() {
-        ticks++;
+    private long awakeNanos;
+    private long tickedNanos;
+
+    void tick(long nowNanos) {
+        awakeNanos = awakeNanos(nowNanos);
+        tickedNanos = nowNanos;
     }
 
-    void hear(String replica) {
-        heardTickByReplica.put(replica, ticks);
+    void hear(String replica, long nowNanos) {
+        heardNanosByReplica.put(replica, awakeNanos(nowNanos));
     }
 
     /** For when there have been no ticks. */
-    void forget() {
-        heardTickByReplica.clear();
+    void forget(long nowNanos) {
+        heardNanosByReplica.clear();
+        tickedNanos = nowNanos;
     }
 
-    boolean isAnswering(String replica) {
-        Long heardTick = heardTickByReplica.get(replica);
-        return heardTick != null && ticks - heardTick < SILENT_TICKS;
+    boolean isAnswering(String replica, long nowNanos) {
+        Long heardNanos = heardNanosByReplica.get(replica);
+        return heardNanos != null && awakeNanos(nowNanos) - heardNanos < SILENCE_NANOS;
+    }
+
+    private long awakeNanos(long nowNanos) {
+        return awakeNanos + Math.min(nowNanos - tickedNanos, ReplicaEndpoint.TICK_NANOS);
     }
 }

@@ -27,11 +27,11 @@ public final class PendingEdit {
         long refusalNanos = Terms.REFUSAL_MILLIS * Terms.NANOS_PER_MILLI;
         long holdNanos = Terms.HOLD_MILLIS * Terms.NANOS_PER_MILLI;
         long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
-        long silenceNanos = Attendance.SILENT_TICKS * ReplicaEndpoint.TICK_NANOS;
         Terms.requireWithin("a hold's second copy", holdNanos, ReplicaEndpoint.TICK_NANOS, tripNanos);
         Terms.requireWithin("a refusal on arrival", refusalNanos, holdNanos, CHECK_NANOS);
         // A lost replica's last note is still on its way.
-        Terms.requireWithin("a refusal after a loss", refusalNanos, tripNanos / 2, silenceNanos, CHECK_NANOS);
+        Terms.requireWithin(
+                "a refusal after a loss", refusalNanos, tripNanos / 2, Attendance.SILENCE_NANOS, CHECK_NANOS);
     }
 
     /** What the caller must do. */

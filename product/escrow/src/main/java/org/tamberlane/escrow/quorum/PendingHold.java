@@ -85,14 +85,15 @@ public final class PendingHold {
             return false;
         }
         boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
-        return !isKept || !Majorities.agree(memberLists, this::mayCommit);
+        return !isKept || !Majorities.agree(memberLists, replica -> mayCommit(replica, nowNanos));
     }
 
     /** For an edit that is committed, and so needs only its notes. */
     boolean isUnanswered(long nowNanos) {
         return !awaitsFirstNotes(nowNanos)
                 && !Majorities.agree(
-                        memberLists, replica -> attendance.isAnswering(replica) || knowItIsSettled.contains(replica));
+                        memberLists,
+                        replica -> attendance.isAnswering(replica, nowNanos) || knowItIsSettled.contains(replica));
     }
 
     void allowLate(boolean allowed, long nowNanos) {
@@ -177,8 +178,8 @@ public final class PendingHold {
     }
 
     /** A gated replica counts until those further away have had time to answer. */
-    private boolean mayCommit(String replica) {
-        return attendance.isAnswering(replica) && (ticks < Attendance.SILENT_TICKS || !gated.contains(replica));
+    private boolean mayCommit(String replica, long nowNanos) {
+        return attendance.isAnswering(replica, nowNanos) && (awaitsFirstNotes(nowNanos) || !gated.contains(replica));
     }
 
     /** Notes that lay unread through a pause prove nothing, but the next ones may, by their ages. */

@@ -66,7 +66,7 @@ public final class ReplicaEndpoint {
             }
             case Hold hold -> links.send(peer, note(hold, nowNanos));
             case HoldNoted note -> {
-                attendance.hear(peer);
+                attendance.hear(peer, nowNanos);
                 PendingHold pending = pendingById.get(note.id());
                 if (pending != null) {
                     pending.hear(peer, note, nowNanos);
@@ -84,7 +84,7 @@ public final class ReplicaEndpoint {
     }
 
     public void tick(long nowNanos) {
-        attendance.tick();
+        attendance.tick(nowNanos);
         for (PendingHold pending : List.copyOf(pendingById.values())) {
             pending.tick(nowNanos);
             spread(pending, nowNanos);
@@ -105,7 +105,7 @@ public final class ReplicaEndpoint {
     /** A hold that no replica has been told of yet. */
     PendingHold prepare(EditScope scope, boolean urgent, long nowNanos) {
         if (!hasPendingHolds()) {
-            attendance.forget();
+            attendance.forget(nowNanos);
         }
         var pending = new PendingHold(shard, nextHoldId++, scope, urgent, attendance, nowNanos);
         pendingById.put(pending.id(), pending);
@@ -145,7 +145,7 @@ public final class ReplicaEndpoint {
     private void spread(PendingHold pending, long nowNanos) {
         Hold hold = pending.message(nowNanos);
         if (pending.needsTelling(self, nowNanos)) {
-            attendance.hear(self);
+            attendance.hear(self, nowNanos);
             pending.hear(self, note(hold, nowNanos), nowNanos);
         }
         boolean allKnow = true;
