@@ -326,7 +326,7 @@ class QuorumTest {
     @ValueSource(booleans = {false, true})
     void anEditOutlastsAShortPauseOfItsNode(boolean cuts) {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
-        edit.allowLateHold(!cuts, nowNanos);
+        edit.allowLateHold(!cuts);
         edit.propose(100, cuts, nowNanos);
         noteDelayMillis = 600;
         run(10);
@@ -342,7 +342,7 @@ class QuorumTest {
     @Test
     void anEditThatCutsNothingWaitsForAMajorityThatAnswersLate() {
         PendingEdit edit = arriveWhileAnswersTake(1_500);
-        edit.allowLateHold(true, nowNanos);
+        edit.allowLateHold(true);
         edit.propose(100, false, nowNanos);
 
         assertThat(stepsIn(edit, 1_400)).containsOnly(Step.WAIT);
@@ -355,7 +355,7 @@ class QuorumTest {
         assertThat(stepsIn(earlier, 1_000)).doesNotContain(Step.NO_MAJORITY);
         carries = within("a", "b");
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
-        edit.allowLateHold(true, nowNanos);
+        edit.allowLateHold(true);
         edit.propose(100, false, nowNanos);
 
         assertThat(stepsIn(edit, 500)).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);

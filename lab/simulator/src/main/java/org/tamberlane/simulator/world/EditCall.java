@@ -60,7 +60,7 @@ final class EditCall {
         }
         if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
-            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()), node.clockNanos());
+            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()));
             edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {

@@ -102,9 +102,9 @@ public final class PendingEdit {
      * A cut must take hold within 2 s or be refused, so its hold must be noted promptly. A command that is no cut may
      * instead wait for as long as a majority keeps answering.
      */
-    public void allowLateHold(boolean allowed, long nowNanos) {
+    public void allowLateHold(boolean allowed) {
         if (hold != null) {
-            hold.allowLate(allowed, nowNanos);
+            hold.allowLate(allowed);
         }
     }
 

@@ -96,9 +96,9 @@ public final class PendingHold {
                         replica -> attendance.isAnswering(replica, nowNanos) || knowItIsSettled.contains(replica));
     }
 
-    void allowLate(boolean allowed, long nowNanos) {
+    void allowLate(boolean allowed) {
         mayBeLate = allowed;
-        count(nowNanos);
+        count();
     }
 
     void onProgress(Runnable listener) {
@@ -137,7 +137,7 @@ public final class PendingHold {
     void settle(FeedPosition position, long nowNanos) {
         settledAt = position;
         settledNanos = nowNanos;
-        count(nowNanos);
+        count();
     }
 
     void hear(String replica, HoldNoted note, long nowNanos) {
@@ -157,7 +157,7 @@ public final class PendingHold {
         if (note.settled()) {
             knowItIsSettled.add(replica);
         }
-        count(nowNanos);
+        count();
     }
 
     boolean needsTelling(String replica, long nowNanos) {
@@ -165,7 +165,7 @@ public final class PendingHold {
                 || (!knowItIsSettled.contains(replica) && nowNanos - settledNanos < HoldBoard.MEMORY_NANOS);
     }
 
-    private void count(long nowNanos) {
+    private void count() {
         Map<String, Long> counted = mayBeLate ? notedNanosByReplica : sinceNanosByPromptReplica;
         if (!noted && Majorities.agree(memberLists, counted::containsKey)) {
             noted = true;

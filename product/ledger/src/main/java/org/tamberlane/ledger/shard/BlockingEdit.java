@@ -69,7 +69,7 @@ final class BlockingEdit implements Shard.HeldEdit {
         try {
             await(nowNanos -> {
                 proposal = made;
-                edit.allowLateHold(!plan.mayCut(), nowNanos);
+                edit.allowLateHold(!plan.mayCut());
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
         } finally {
