@@ -20,13 +20,15 @@ import org.openjdk.jmh.annotations.Warmup;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
-import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
+import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
-import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.exchange.campaigns.CampaignLines;
@@ -79,7 +81,8 @@ public class AuctionBenchmark implements Buyer, Reservation {
 
     private final Auctioneer auctioneer = new Auctioneer(this, SEED);
     private final List<Offer> entries = new ArrayList<>();
-    private final JsonOutput response = new JsonOutput();
+    private final JsonDecoder decoder = new JsonDecoder();
+    private final JsonEncoder encoder = new JsonEncoder();
     private IndexWriter writer = new IndexWriter();
     private final byte[][] bodies = new byte[REQUESTS][];
     private final byte[] received = new byte[Auctioneer.MAX_BODY_BYTES];
@@ -132,7 +135,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
 
     int read(byte[] body) {
         System.arraycopy(body, 0, received, 0, body.length);
-        if (!auctioneer.read(received, 0, body.length)) {
+        if (!auctioneer.read(decoder, received, 0, body.length)) {
             throw new IllegalStateException(auctioneer.problem());
         }
         return body.length;
@@ -147,15 +150,14 @@ public class AuctionBenchmark implements Buyer, Reservation {
         firstLookNanos = 0;
         int bids = auctioneer.bid(index, EXCHANGE, System.currentTimeMillis());
         if (bids > 0) {
-            response.clear();
-            auctioneer.writeResponse(EXCHANGE, response);
+            auctioneer.writeResponse(encoder, EXCHANGE);
         }
         return bids;
     }
 
     /** The number of bids, or -1 for a body that is refused. */
     int answer(byte[] body) {
-        return auctioneer.read(body, 0, body.length) ? bid() : -1;
+        return auctioneer.read(decoder, body, 0, body.length) ? bid() : -1;
     }
 
     /** Adds campaigns that have money. */
@@ -213,17 +215,17 @@ public class AuctionBenchmark implements Buyer, Reservation {
     }
 
     @Override
-    public void writeBidId(JsonOutput out) {
+    public void writeBidId(Output<?> out) {
         out.number(turn & Integer.MAX_VALUE);
     }
 
     @Override
-    public void writeWinUrl(Bid bid, JsonOutput out) {
+    public void writeWinUrl(Bid bid, Output<?> out) {
         out.raw(NOTICE_URL);
     }
 
     @Override
-    public void writeLossUrl(Bid bid, JsonOutput out) {
+    public void writeLossUrl(Bid bid, Output<?> out) {
         out.raw(NOTICE_URL);
     }
 

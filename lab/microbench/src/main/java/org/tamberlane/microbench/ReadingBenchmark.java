@@ -13,7 +13,8 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import org.tamberlane.auction.request.RequestReader;
+import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.request.BidRequest;
 
 /** Reading a request, in each of its shapes, with the bidder's own compiler options. */
 @State(Scope.Thread)
@@ -31,7 +32,8 @@ public class ReadingBenchmark {
     @Param
     public Shape shape = Shape.USUAL;
 
-    private final RequestReader reader = new RequestReader();
+    private final JsonDecoder decoder = new JsonDecoder();
+    private final BidRequest request = new BidRequest();
     private byte[][] bodies = {};
     private int turn;
 
@@ -43,7 +45,7 @@ public class ReadingBenchmark {
     @Benchmark
     public int read() {
         byte[] body = bodies[turn++ & (REQUESTS - 1)];
-        reader.read(body, 0, body.length);
-        return reader.request().tmaxMillis;
+        decoder.decode(body, 0, body.length, request);
+        return request.tmaxMillis;
     }
 }

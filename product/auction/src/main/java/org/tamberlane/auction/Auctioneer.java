@@ -7,20 +7,26 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.Work;
-import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.MalformedRequest;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
-import org.tamberlane.auction.request.RequestReader;
-import org.tamberlane.auction.response.AdTexts;
-import org.tamberlane.auction.response.ResponseWriter;
+import org.tamberlane.auction.request.RequestDecoder;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.auction.text.MalformedRequest;
+import org.tamberlane.auction.text.Output;
 
 /**
  * Turns a bid request into a bid response, in stages that each bidding thread runs on an auctioneer of its own. {@link #read}
- * decodes it. For each imp, {@link #bid} matches campaigns from the dearest down, prices a bid for each and asks to reserve its cost, until
- * one has the money. {@link #writeResponse} encodes the bids.
+ * decodes it, and {@link #writeResponse} encodes the bids. Between them, {@link #bid} takes each imp through five steps:
+ *
+ * <ol>
+ *   <li><b>Match.</b> {@link Candidates} finds the campaigns whose targeting, creative and terms fit, dearest first.
+ *   <li><b>Cap.</b> It passes over a creative that has had its share, which so far is one slot of a pod.
+ *   <li><b>Price.</b> The {@link Buyer} says what each would bid.
+ *   <li><b>Rank.</b> {@link Ranking} orders them by that, and draws no more matches than it must.
+ *   <li><b>Reserve.</b> The first for which the buyer has the money bids.
+ * </ol>
  */
 public final class Auctioneer {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
@@ -30,8 +36,7 @@ public final class Auctioneer {
     /** For all the ads of one answer. */
     private static final int MOST_AD_BYTES = 1 << 20;
 
-    private final RequestReader reader = new RequestReader();
-    private final BidRequest request = reader.request();
+    private final BidRequest request = new BidRequest();
     private final Opportunity opportunity = new Opportunity(request);
     private final Bid[] bids = new Bid[Limits.IMPS];
 
@@ -39,6 +44,7 @@ public final class Auctioneer {
 
     private final Work work;
     private final Candidates candidates;
+    private final Ranking ranking;
     private final Losers losers;
     private int bidCount;
     private long adBytes;
@@ -53,16 +59,17 @@ public final class Auctioneer {
 
         var random = new SplittableRandom(seed);
         work = new Work(buyer::isOutOfTime);
-        candidates = new Candidates(opportunity, buyer, random, work);
+        candidates = new Candidates(opportunity, buyer::fetch, random, work);
+        ranking = new Ranking(candidates, buyer);
         losers = new Losers(opportunity, buyer, random, work);
         Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
     }
 
     /** Reads a body, which must stay as it is until the bid is made. False if it is malformed or past a limit: see {@link #problem}. */
-    public boolean read(byte[] body, int offset, int length) {
+    public boolean read(RequestDecoder decoder, byte[] body, int offset, int length) {
         requestIsValid = false;
         try {
-            reader.read(body, offset, length);
+            decoder.decode(body, offset, length, request);
             requestIsValid = true;
         } catch (MalformedRequest e) {
             problem = Objects.requireNonNull(e.getMessage());
@@ -122,10 +129,11 @@ public final class Auctioneer {
         return bidCount;
     }
 
-    /** Appends the response's JSON, once, after {@link #bid} has made at least one bid. */
-    public void writeResponse(ExchangeSettings exchange, JsonOutput out) {
-        ResponseWriter.write(bids, bidCount, exchange, buyer.winWindowSeconds(), out);
+    /** Encodes the response, once, after {@link #bid} has made at least one bid. */
+    public Output<?> writeResponse(ResponseEncoder encoder, ExchangeSettings exchange) {
+        Output<?> response = encoder.encode(bids, bidCount, exchange);
         candidates.finish();
+        return response;
     }
 
     /** After {@link #bid} has made none. */
@@ -167,10 +175,10 @@ public final class Auctioneer {
     private @Nullable NoBidReason auction(int imp, Bid bid) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
         work.add(opportunity.listed / 4);
-        candidates.startImp();
-        while (candidates.next(bid.fit)) {
-            bid.price(imp);
-            long bytes = AdTexts.size(bid);
+        ranking.startImp();
+        while (ranking.next(bid.fit)) {
+            bid.workOutCost(imp);
+            long bytes = bid.adBytes();
             if (adBytes + bytes > MOST_AD_BYTES) {
                 work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);
                 reason = NoBidReason.TOO_COSTLY;
@@ -178,7 +186,7 @@ public final class Auctioneer {
             }
             Reservation reservation = buyer.reserve(bid);
             if (reservation != null) {
-                bid.setReservation(reservation);
+                bid.setReservation(reservation, buyer.winWindowSeconds());
                 opportunity.pods.take(bid.page(), bid.fit.ad);
                 adBytes += bytes;
                 work.add(bytes / BYTES_PER_WORK);

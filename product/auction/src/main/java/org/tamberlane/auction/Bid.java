@@ -6,8 +6,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
@@ -15,6 +13,8 @@ import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
 
 /**
  * One bid of a response. The object is reused, so it is valid only until the next request is read. It holds numbers
@@ -26,6 +26,9 @@ public final class Bid {
     /** A first price that is so many times below the bid, and under the floor, is one impression's price and not a CPM. */
     private static final long DEEPEST_DISCOUNT = 500;
 
+    /** Exchanges may retry a notice for a minute, and it should still arrive within the win window. */
+    private static final int RETRY_SECONDS = 60;
+
     /** Costs stop here, so that sums of a few cannot overflow. */
     public static final BigDecimal BEYOND_ANY_BUDGET = BigDecimal.valueOf(Long.MAX_VALUE / 4);
 
@@ -34,11 +37,12 @@ public final class Bid {
     private final Candidates candidates;
     private final Opportunity opportunity;
     private final BidRequest request;
-    private final JsonOutput creativeId = new JsonOutput();
+    private final Output.Plain creativeId = new Output.Plain();
     private @Nullable Reservation reservation;
     private int imp;
     private long multiplierMillionths;
     private long costNanoUsd;
+    private int winWindowSeconds;
 
     Bid(Opportunity opportunity, Candidates candidates) {
         this.candidates = candidates;
@@ -59,14 +63,20 @@ public final class Bid {
                 .longValueExact();
     }
 
-    /** Works out the cost, once a campaign has matched the imp at this place in the request. */
-    void price(int impPlace) {
+    /** Once a campaign has matched the imp at this place in the request. */
+    void workOutCost(int impPlace) {
         imp = impPlace;
         multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
         costNanoUsd = costNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
     }
 
-    void setReservation(Reservation made) {
+    /** Roughly the most bytes that its ad takes in a response. */
+    long adBytes() {
+        return AdTexts.size(page(), row(), fit, imp().nativeSlot);
+    }
+
+    void setReservation(Reservation made, int heldSeconds) {
+        winWindowSeconds = heldSeconds;
         reservation = made;
     }
 
@@ -132,15 +142,21 @@ public final class Bid {
         return imp().billingDelaySeconds(opportunity.wallMillis);
     }
 
+    /** Its {@code exp}. */
+    public int expirySeconds() {
+        int usual = Math.max(winWindowSeconds - RETRY_SECONDS, Math.ceilDiv(winWindowSeconds, 2));
+        return Math.max(usual, billingDelaySeconds());
+    }
+
     /** Whether the request is a test, whose wins are not billable. */
     public boolean test() {
         return request.test;
     }
 
     /** In UTF-8. */
-    public JsonOutput creativeId() {
+    public Output<?> creativeId() {
         creativeId.clear();
-        AdTexts.fillCreativeId(this, creativeId);
+        AdTexts.fillCreativeId(page(), row(), fit, creativeId);
         return creativeId;
     }
 

@@ -42,7 +42,7 @@ final class Losers {
         this.buyer = buyer;
         this.random = random;
         sampler = new FunnelSampler(random);
-        candidates = new Candidates(opportunity, buyer, random, work);
+        candidates = new Candidates(opportunity, buyer::fetch, random, work);
     }
 
     void start() {

@@ -1,14 +1,14 @@
 package org.tamberlane.auction;
 
-import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.text.Output;
 
 /** The money behind one bid, which gives the bid its names. They are ASCII that needs no JSON or XML escaping. */
 public interface Reservation {
-    void writeBidId(JsonOutput out);
+    void writeBidId(Output<?> out);
 
     /** Appends the whole billing URL, price macro included. */
-    void writeWinUrl(Bid bid, JsonOutput out);
+    void writeWinUrl(Bid bid, Output<?> out);
 
     /** Called just after {@link #writeWinUrl}, and only for exchanges whose losses are final. */
-    void writeLossUrl(Bid bid, JsonOutput out);
+    void writeLossUrl(Bid bid, Output<?> out);
 }

@@ -11,6 +11,7 @@ import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.settings.ExchangeSettings;
 
 class AuctionTest {
     private final Market market = new Market()

@@ -11,7 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.text.Output;
 
 /** Matching, pricing and writing the answer make no garbage, even before they are compiled. */
 class GarbageTest implements Buyer, Reservation {
@@ -68,16 +70,16 @@ class GarbageTest implements Buyer, Reservation {
 
     private void assertNoGarbage(Market market, byte[] body, boolean withReading) {
         var auctioneer = new Auctioneer(this, 1);
-        var out = new JsonOutput();
+        var decoder = new JsonDecoder();
+        var encoder = new JsonEncoder();
         LongList garbage = new LongArrayList();
         int bids = 0;
         for (int i = -REQUESTS; i < REQUESTS; i++) {
             long start = THREADS.getCurrentThreadAllocatedBytes();
-            auctioneer.read(body, 0, body.length);
+            auctioneer.read(decoder, body, 0, body.length);
             long before = withReading ? start : THREADS.getCurrentThreadAllocatedBytes();
             bids += auctioneer.bid(market.index, market.exchange, market.now.toEpochMilli());
-            out.clear();
-            auctioneer.writeResponse(market.exchange, out);
+            auctioneer.writeResponse(encoder, market.exchange);
             long bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
             if (i >= 0 && bytes > 0) {
                 garbage.add(bytes);
@@ -118,15 +120,15 @@ class GarbageTest implements Buyer, Reservation {
     public void countMatches(int slot, MatchOutcome outcome, int impressions) {}
 
     @Override
-    public void writeBidId(JsonOutput out) {
+    public void writeBidId(Output<?> out) {
         out.base36(1_000);
     }
 
     @Override
-    public void writeWinUrl(Bid bid, JsonOutput out) {
+    public void writeWinUrl(Bid bid, Output<?> out) {
         out.number(bid.creativeId().length());
     }
 
     @Override
-    public void writeLossUrl(Bid bid, JsonOutput out) {}
+    public void writeLossUrl(Bid bid, Output<?> out) {}
 }

@@ -16,10 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
-import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 
@@ -40,6 +44,7 @@ final class Market implements Buyer, Reservation {
 
     final Auctioneer auctioneer = new Auctioneer(this, 1);
     final Set<String> refusing = new HashSet<>();
+    final Map<String, Integer> percentOfListedPrice = new HashMap<>();
     final List<String> asked = new ArrayList<>();
     final List<Long> askedCpmNanoUsd = new ArrayList<>();
     final List<Long> reservedNanoUsd = new ArrayList<>();
@@ -53,7 +58,9 @@ final class Market implements Buyer, Reservation {
 
     private final Map<String, Integer> slots = new HashMap<>();
     private final List<String> ids = new ArrayList<>();
-    final JsonOutput response = new JsonOutput();
+    private final JsonDecoder decoder = new JsonDecoder();
+    private final JsonEncoder encoder = new JsonEncoder();
+    Output<?> response = new Output.Plain();
     private int written;
     private final BitSet funded = new BitSet();
     private long[] fundedWords = {};
@@ -132,15 +139,14 @@ final class Market implements Buyer, Reservation {
     }
 
     String answer(byte[] body) {
-        if (!auctioneer.read(body, 0, body.length)) {
+        if (!auctioneer.read(decoder, body, 0, body.length)) {
             return "400: " + auctioneer.problem();
         }
         if (auctioneer.bid(index, exchange, now.toEpochMilli()) == 0) {
             return auctioneer.noBidReason().name();
         }
-        response.clear();
         written = 0;
-        auctioneer.writeResponse(exchange, response);
+        response = auctioneer.writeResponse(encoder, exchange);
         return String.join(" ", response().findValuesAsText("cid"));
     }
 
@@ -190,6 +196,11 @@ final class Market implements Buyer, Reservation {
     }
 
     @Override
+    public long cpmNanoUsd(Fit match) {
+        return match.cpmNanoUsd / 100 * percentOfListedPrice.getOrDefault(ids.get(match.slot), 100);
+    }
+
+    @Override
     public Reservation reserve(Bid bid) {
         asked.add(ids.get(bid.slot()));
         askedCpmNanoUsd.add(bid.cpmNanoUsd());
@@ -198,17 +209,17 @@ final class Market implements Buyer, Reservation {
     }
 
     @Override
-    public void writeBidId(JsonOutput out) {
+    public void writeBidId(Output<?> out) {
         out.raw('b').number(written++);
     }
 
     @Override
-    public void writeWinUrl(Bid bid, JsonOutput out) {
+    public void writeWinUrl(Bid bid, Output<?> out) {
         out.raw("https://n.example/win/1?p=").raw(exchange.price().macro());
     }
 
     @Override
-    public void writeLossUrl(Bid bid, JsonOutput out) {
+    public void writeLossUrl(Bid bid, Output<?> out) {
         out.raw("https://n.example/loss");
     }
 

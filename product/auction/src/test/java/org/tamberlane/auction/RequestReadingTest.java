@@ -24,12 +24,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.json.Decimals;
+import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.json.JacksonComparison;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Limits;
-import org.tamberlane.auction.request.RequestReader;
+import org.tamberlane.auction.text.Decimals;
+import org.tamberlane.auction.text.Text;
 
 class RequestReadingTest {
     private final Market market = Market.withCreative(BANNER);
@@ -99,14 +100,15 @@ class RequestReadingTest {
                     .getBytes(UTF_8); // Exponents make some.
         }
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        var reader = new RequestReader();
+        var decoder = new JsonDecoder();
+        var decoded = new BidRequest();
         long[] garbage = new long[20];
         for (int i = 0; i < garbage.length; i++) {
             long before = threads.getCurrentThreadAllocatedBytes();
-            reader.read(body, 0, body.length);
-            reader.request().context.applyPrivacy(PrivacyTerms.DEFAULT);
-            reader.request().context.page.blockableProperties();
-            reader.request().context.page.categories().canBeJudged();
+            decoder.decode(body, 0, body.length, decoded);
+            decoded.context.applyPrivacy(PrivacyTerms.DEFAULT);
+            decoded.context.page.blockableProperties();
+            decoded.context.page.categories().canBeJudged();
             garbage[i] = threads.getCurrentThreadAllocatedBytes() - before;
         }
         assertThat(garbage[0]).as("its buffers").isPositive();

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.settings.ExchangeSettings;
 
 /** What a request may demand. The campaign bids $2.50 for ads.acme.example, from the seat "us". */
 class RuleTest {

@@ -2,7 +2,7 @@ package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
-import org.tamberlane.auction.Buyer;
+import java.util.function.IntToLongFunction;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
@@ -15,7 +15,7 @@ public final class Candidates {
     private static final int WORDS_PER_LINE = 8;
     private static final int USUAL_ROW_WORDS = 128;
 
-    private final Buyer buyer;
+    private final IntToLongFunction fetchMoney;
     private final Opportunity opportunity;
     private final SplittableRandom random;
     private final Work work;
@@ -34,8 +34,9 @@ public final class Candidates {
     @SuppressWarnings("UnusedVariable")
     private long fetched;
 
-    public Candidates(Opportunity opportunity, Buyer buyer, SplittableRandom random, Work work) {
-        this.buyer = buyer;
+    /** {@code fetchMoney} reads the memory that a bid of the campaign in a slot would need. */
+    public Candidates(Opportunity opportunity, IntToLongFunction fetchMoney, SplittableRandom random, Work work) {
+        this.fetchMoney = fetchMoney;
         this.opportunity = opportunity;
         this.random = random;
         this.work = work;
@@ -69,6 +70,11 @@ public final class Candidates {
         lists.startImp();
     }
 
+    /** The listed price of the last match, which no later one passes. */
+    public long ceilingCpmNanoUsd() {
+        return tiedPrice * NANO_USD_PER_MICRO_USD;
+    }
+
     /** Puts the next campaign that matches in the fit. False if there is none, or the time is up. */
     public boolean next(Fit fit) {
         while (!tied.isEmpty() || takeNextPrice()) {
@@ -79,12 +85,12 @@ public final class Candidates {
             fit.address = (int) drawn;
             long[] page = index().page(fit.address);
             int row = CampaignIndex.row(fit.address);
-            fetched = buyer.fetch(fit.slot) + fetch(page, row);
+            fetched = fetchMoney.applyAsLong(fit.slot) + fetch(page, row);
             work.add(CampaignRules.cost(page, row, opportunity));
             if (work.isOutOfTime()) { // Then a dearer one, or one as dear, may have been missed.
                 return false;
             }
-            if (CampaignRules.match(page, row, opportunity, tiedPrice * NANO_USD_PER_MICRO_USD, random, fit)) {
+            if (CampaignRules.match(page, row, opportunity, ceilingCpmNanoUsd(), random, fit)) {
                 return true;
             }
             sieve.countRejected();

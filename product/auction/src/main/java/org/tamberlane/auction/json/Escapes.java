@@ -1,6 +1,9 @@
 package org.tamberlane.auction.json;
 
 import java.util.HexFormat;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Utf8;
+import org.tamberlane.auction.text.Words;
 
 /** Checks and decodes the escapes in JSON strings, into a buffer that it reuses. */
 final class Escapes {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.tamberlane.auction.text.Words;
 
 /** Finds a {@link Field} by its name, through a perfect hash of the name's length and first bytes. */
 final class FieldNames {

@@ -16,6 +16,9 @@ import static org.tamberlane.auction.json.Sweeps.STRIDE;
 import static org.tamberlane.auction.json.Sweeps.WINDOW_MASKS;
 import static org.tamberlane.auction.json.Sweeps.ZEROS;
 
+import org.tamberlane.auction.text.MalformedRequest;
+import org.tamberlane.auction.text.Words;
+
 /**
  * Checks that an {@link Outline} that starts with a brace is one JSON object, and finds where its values end. It
  * works on masks of 64 marks, in which {@code x << 1} is the marks that follow those of {@code x}. A <em>literal</em> is

@@ -1,80 +1,16 @@
 package org.tamberlane.auction.json;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tamberlane.auction.text.Words.EACH_BYTE;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Words;
 
-/** A reusable, growing buffer of JSON text in UTF-8. The caller supplies the punctuation. */
-public final class JsonOutput {
-    private static final long NANO_USD_PER_DOLLAR = 1_000_000_000L;
-    private static final String DIGITS = "0123456789abcdefghijklmnopqrstuvwxyz";
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long EIGHT_DIGITS = 100_000_000;
-
-    private byte[] bytes = new byte[256];
-    private int length;
-
-    /** The buffer itself, of which the first {@link #length()} bytes are valid until the next write. */
-    public byte[] bytes() {
-        return bytes;
-    }
-
-    public int length() {
-        return length;
-    }
-
-    public void clear() {
-        length = 0;
-    }
-
-    public byte[] toByteArray() {
-        return Arrays.copyOf(bytes, length);
-    }
-
-    public JsonOutput raw(char ascii) {
-        makeRoom(1);
-        bytes[length++] = (byte) ascii;
-        return this;
-    }
-
-    @SuppressWarnings("deprecation") // It drops each character's upper byte, and is the only copy without garbage.
-    public JsonOutput raw(String ascii) {
-        makeRoom(ascii.length());
-        ascii.getBytes(0, ascii.length(), bytes, length);
-        length += ascii.length();
-        return this;
-    }
-
-    public JsonOutput raw(byte[] source) {
-        return raw(source, 0, source.length);
-    }
-
-    public JsonOutput raw(byte[] source, int offset, int count) {
-        makeRoom(count);
-        System.arraycopy(source, offset, bytes, length, count);
-        length += count;
-        return this;
-    }
-
-    /** Appends some of the bytes that lie eight to a word from word {@code base} on, the first in the lowest bits. It reads a word past them. */
-    public JsonOutput raw(long[] words, int base, int offset, int count) {
-        makeRoom(count + Long.BYTES);
-        byte[] target = bytes;
-        int shift = Byte.SIZE * (offset & 7);
-        int word = base + (offset >>> 3);
-        for (int at = length, end = length + count; at < end; at += Long.BYTES, word++) {
-            LONGS.set(target, at, words[word] >>> shift | words[word + 1] << 1 << ~shift);
-        }
-        length += count;
-        return this;
-    }
-
+/** JSON text. The caller supplies the punctuation. */
+public final class JsonOutput extends Output<JsonOutput> {
     /** Appends a string with its quotes. */
     public JsonOutput quoted(String text) {
         return raw('"').escaped(text).raw('"');
@@ -94,7 +30,7 @@ public final class JsonOutput {
     public JsonOutput escaped(byte[] utf8, int offset, int count) {
         int plainFrom = offset;
         for (int i = offset; i < offset + count; i++) {
-            while (i + Long.BYTES < offset + count && isPlain((long) LONGS.get(utf8, i))) {
+            while (i + Long.BYTES < offset + count && isPlain(Words.whole(utf8, i))) {
                 i += Long.BYTES;
             }
             byte b = utf8[i];
@@ -103,7 +39,7 @@ public final class JsonOutput {
                 plainFrom = i;
             } else if (b >= 0 && b < ' ') {
                 raw(utf8, plainFrom, i - plainFrom).raw("\\u00");
-                raw(DIGITS.charAt(b >> 4)).raw(DIGITS.charAt(b & 0xf));
+                raw(Character.forDigit(b >> 4, 16)).raw(Character.forDigit(b & 0xf, 16));
                 plainFrom = i + 1;
             }
         }
@@ -119,76 +55,11 @@ public final class JsonOutput {
         return raw(']');
     }
 
-    /** Appends a number that is not negative. */
-    public JsonOutput number(long value) {
-        if (value >= EIGHT_DIGITS) {
-            return number(value / EIGHT_DIGITS).digits(spread(value % EIGHT_DIGITS), Long.BYTES);
-        }
-        long digits = spread(value);
-        int zeros = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
-        return digits(digits >>> (Byte.SIZE * zeros), Long.BYTES - zeros);
-    }
-
-    /** Appends a number that is not negative, in digits and small letters. */
-    public JsonOutput base36(long value) {
-        int count = 1;
-        for (long rest = value; rest >= 36; rest /= 36) {
-            count++;
-        }
-        makeRoom(count);
-        long rest = value;
-        for (int at = length + count - 1; at >= length; at--, rest /= 36) {
-            bytes[at] = (byte) DIGITS.charAt((int) (rest % 36));
-        }
-        length += count;
-        return this;
-    }
-
-    /** Appends a count of billionths as an exact decimal, without trailing zeros. */
-    public JsonOutput nanoUsdAsDecimal(long nanoUsd) {
-        number(nanoUsd / NANO_USD_PER_DOLLAR);
-        long rest = nanoUsd % NANO_USD_PER_DOLLAR;
-        if (rest == 0) {
-            return this;
-        }
-        long digits = spread(rest / 10);
-        return rest % 10 == 0
-                ? raw('.').digits(digits, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE)
-                : raw('.').digits(digits, Long.BYTES).number(rest % 10);
-    }
-
-    @Override
-    public String toString() {
-        return new String(bytes, 0, length, UTF_8);
-    }
-
-    /** The eight decimal digits of a number, one to a byte and the first in the lowest. Each step halves every group at once. */
-    private static long spread(long value) {
-        long fours = value / 10_000 | (value % 10_000) << 32;
-        long hundreds = (fours * 10_486) >>> 20 & 0x0000007F0000007FL;
-        long pairs = hundreds | (fours - 100 * hundreds) << 16;
-        long tens = (pairs * 103) >>> 10 & 0x000F000F000F000FL;
-        return tens | (pairs - 10 * tens) << 8;
-    }
-
-    private JsonOutput digits(long digits, int count) {
-        makeRoom(Long.BYTES);
-        LONGS.set(bytes, length, digits + '0' * EACH_BYTE);
-        length += count;
-        return this;
-    }
-
     /** Whether none of its bytes is a quote, a backslash or a control character. */
     private static boolean isPlain(long word) {
         long special = ((word ^ '"' * EACH_BYTE) - EACH_BYTE)
                 | ((word ^ '\\' * EACH_BYTE) - EACH_BYTE)
                 | (word - ' ' * EACH_BYTE);
         return (special & ~word & EACH_BYTE << 7) == 0;
-    }
-
-    private void makeRoom(int count) {
-        if (count > bytes.length - length) {
-            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + count));
-        }
     }
 }

@@ -1,5 +1,10 @@
 package org.tamberlane.auction.json;
 
+import org.tamberlane.auction.text.Decimals;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Words;
+
 /**
  * Walks the known fields of one JSON object, and reads values as exchanges really write them: null or "" is absent, a number may be quoted, a flag may be a boolean,
  * and a lone value is a list of one. A value that still makes no sense is skipped and raises a doubt, and the caller

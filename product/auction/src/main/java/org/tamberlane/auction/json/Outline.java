@@ -10,6 +10,8 @@ import static org.tamberlane.auction.json.Sweeps.QUOTES;
 import static org.tamberlane.auction.json.Sweeps.SPACES;
 
 import java.util.Arrays;
+import org.tamberlane.auction.text.MalformedRequest;
+import org.tamberlane.auction.text.Words;
 
 /**
  * A document without its white space and the insides of its strings, as {@code {"":[12,""]}}. Each byte that is left is a

@@ -1,6 +1,6 @@
 package org.tamberlane.auction.key;
 
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Reading;
 

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
-import org.tamberlane.auction.json.Effort;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.meaning.Categories;
 import org.tamberlane.campaign.meaning.Category;
 

@@ -3,9 +3,9 @@ package org.tamberlane.auction.key;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.text.Normalizer2;
-import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.json.Utf8;
-import org.tamberlane.auction.json.Words;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Utf8;
+import org.tamberlane.auction.text.Words;
 
 /** Unicode can write a letter such as ü as one character or as two. Names are compared in the composed form, NFC. */
 final class Composition {

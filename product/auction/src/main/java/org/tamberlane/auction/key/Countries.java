@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Locale;
 import java.util.Map;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /** Links the two- and three-letter codes of ISO 3166-1. */
 public final class Countries {

@@ -1,17 +1,17 @@
 package org.tamberlane.auction.key;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.tamberlane.auction.json.Words.HIGH_BITS;
+import static org.tamberlane.auction.text.Words.HIGH_BITS;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.security.SecureRandom;
 import java.util.List;
-import org.tamberlane.auction.json.Effort;
-import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.json.Utf8;
-import org.tamberlane.auction.json.Words;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Utf8;
+import org.tamberlane.auction.text.Words;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.MediaTypes;
 import org.tamberlane.campaign.meaning.PropertyNames;

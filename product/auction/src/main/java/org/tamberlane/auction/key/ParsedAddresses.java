@@ -1,8 +1,8 @@
 package org.tamberlane.auction.key;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.json.Effort;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Remembers the keys that the URLs in one field stood for, since a publisher sends the same with every request. Each URL

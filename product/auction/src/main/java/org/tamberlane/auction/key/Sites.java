@@ -1,8 +1,8 @@
 package org.tamberlane.auction.key;
 
 import java.util.List;
-import org.tamberlane.auction.json.Text;
-import org.tamberlane.auction.json.Words;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Words;
 import org.tamberlane.campaign.meaning.PageCopies;
 import org.tamberlane.campaign.meaning.PropertyNames;
 

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.notice;
 
-import org.tamberlane.auction.json.Decimals;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Decimals;
+import org.tamberlane.auction.text.Text;
 
 /** How many impressions a win notice says were won. */
 public final class NoticeMultiplier {

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.privacy;
 
 import java.util.Arrays;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /** Reads URL-safe base64 in place, as a run of bits. Once it is broken, every read gives zero. Reused by one thread. */
 final class Bits {

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.privacy;
 
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.privacy.VendorLists.Coding;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Reads version 1 of Canada's section of a GPP string, where consent is express or implied. Reused by one thread.

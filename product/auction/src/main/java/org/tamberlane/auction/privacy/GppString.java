@@ -1,6 +1,6 @@
 package org.tamberlane.auction.privacy;
 
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Splits a string of the IAB's Global Privacy Platform into its sections. A set of sections is a {@code long} with a bit

@@ -5,7 +5,7 @@ import static org.tamberlane.auction.privacy.GppString.TCF_EUROPE;
 import static org.tamberlane.auction.privacy.GppString.US_PRIVACY;
 import static org.tamberlane.auction.privacy.GppString.bit;
 
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Decides whether a request's personal data may be used: only if every signal that applies can be read, and allows it.

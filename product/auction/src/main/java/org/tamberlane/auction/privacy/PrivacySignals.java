@@ -1,8 +1,7 @@
 package org.tamberlane.auction.privacy;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 
 /** What a request says about privacy. Encoded strings are only copied here, and {@link PrivacyPolicy} decodes them. */
 public final class PrivacySignals {
@@ -16,8 +15,8 @@ public final class PrivacySignals {
     /** By a plain signal, or by one that can't be read. */
     boolean forbidden;
 
-    boolean gdprAffirmed;
-    boolean gdprDenied;
+    public boolean gdprAffirmed;
+    public boolean gdprDenied;
     boolean hasUsPrivacy;
     final Text consent = new Text();
     final Text gpp = new Text();
@@ -39,104 +38,52 @@ public final class PrivacySignals {
         gppSectionsStated = false;
     }
 
-    public void readRegs(JsonValues in) {
-        boolean outer = in.beginPart();
-        readSignals(in, false);
-        forbidden |= !in.endPart(outer);
-    }
-
-    /** For a part of the request that could hold a signal, and can't be read. */
+    /** For an opt-out, or a part of the request that could hold one and can't be read. */
     public void forbid() {
         forbidden = true;
     }
 
-    public void readOptOutFlag(JsonValues in) {
-        forbidden |= in.flag();
+    public void forbidIf(boolean condition) {
+        forbidden |= condition;
     }
 
-    /** Reads {@code atts}, the answer to Apple's tracking prompt. */
-    public void readTrackingStatus(JsonValues in) {
-        boolean outer = in.beginPart();
-        int status = in.integer(0);
-        forbidden |= !in.endPart(outer) || status == TRACKING_RESTRICTED || status == TRACKING_DENIED;
+    /** Takes {@code atts}, the answer to Apple's tracking prompt. */
+    public void addTrackingStatus(int status) {
+        forbidden |= status == TRACKING_RESTRICTED || status == TRACKING_DENIED;
     }
 
-    public void readUserExt(JsonValues in) {
-        forbidden |= in.atMisshapenObject();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.CONSENT) {
-                readConsent(in);
-            } else {
-                in.skip();
-            }
+    public void addUsPrivacy(Text text) {
+        hasUsPrivacy |= !text.isEmpty();
+        forbidden |= !text.isEmpty() && !UsSections.usPrivacyAllows(text);
+    }
+
+    public void addConsent(Text text, Effort effort) {
+        keep(text, consent, effort);
+    }
+
+    public void addGpp(Text text, Effort effort) {
+        keep(text, gpp, effort);
+    }
+
+    /** -1 says that no section applies, and 0 that it is not yet known. The header and its checksum say nothing. */
+    public void addGppSection(int id) {
+        if (id != 0 && id != GppString.HEADER && id != GppString.SIGNAL_INTEGRITY) {
+            gppSectionsStated = true;
+            gppSections |= id > 0 ? GppString.bit(id) : 0;
         }
     }
 
-    public void readConsent(JsonValues in) {
-        readString(in, consent);
+    public void addDsaRequirement(int code) {
+        demandsDisclosure |= code >= DSA_REQUIRED;
     }
 
     /** A string may stand in two places. If they differ, we can't tell which holds. */
-    private void readString(JsonValues in, Text kept) {
-        forbidden |= !in.atScalar();
-        Text text = in.text();
-        in.effort.spend(text.length() / 2); // for decoding it later
+    private void keep(Text text, Text kept, Effort effort) {
+        effort.spend(text.length() / 2); // for decoding it later
         if (kept.isEmpty()) {
             kept.copy(text);
         } else {
             forbidden |= !text.isEmpty() && !text.sameAs(kept);
         }
-    }
-
-    /** Before OpenRTB 2.6, most signals stood in {@code regs.ext}. */
-    private void readSignals(JsonValues in, boolean inExt) {
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.COPPA, Field.GPC -> readOptOutFlag(in);
-                case Field.GDPR -> {
-                    int applies = in.flagOrOther(-1);
-                    gdprAffirmed |= applies > 0;
-                    gdprDenied |= applies == 0;
-                }
-                case Field.US_PRIVACY -> {
-                    Text text = in.text();
-                    hasUsPrivacy |= !text.isEmpty();
-                    forbidden |= !text.isEmpty() && !UsSections.usPrivacyAllows(text);
-                }
-                case Field.GPP -> readString(in, gpp);
-                case Field.GPP_SID -> readGppSections(in);
-                case Field.DSA -> readDsa(in);
-                default -> {
-                    if (field == Field.EXT && !inExt) {
-                        readSignals(in, true);
-                    } else {
-                        in.skip();
-                    }
-                }
-            }
-        }
-    }
-
-    /** -1 says that no section applies, and 0 that it is not yet known. The header and its checksum say nothing. */
-    private void readGppSections(JsonValues in) {
-        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            int id = in.integer(0);
-            if (id != 0 && id != GppString.HEADER && id != GppString.SIGNAL_INTEGRITY) {
-                gppSectionsStated = true;
-                gppSections |= id > 0 ? GppString.bit(id) : 0;
-            }
-        }
-    }
-
-    private void readDsa(JsonValues in) {
-        boolean outer = in.beginPart();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.DSAREQUIRED || field == Field.REQUIRED) {
-                demandsDisclosure |= in.integer(0) >= DSA_REQUIRED;
-            } else {
-                in.skip();
-            }
-        }
-        demandsDisclosure |= !in.endPart(outer);
     }
 }

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.privacy;
 
 import java.time.Instant;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Reads the strings of the IAB's Transparency and Consent Framework, and says whether one lets a vendor choose ads by a

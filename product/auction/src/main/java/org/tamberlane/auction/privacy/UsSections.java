@@ -1,7 +1,7 @@
 package org.tamberlane.auction.privacy;
 
 import java.util.Map;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /**
  * Reads the privacy strings of the United States: {@code us_privacy}, and the national and state sections of a GPP

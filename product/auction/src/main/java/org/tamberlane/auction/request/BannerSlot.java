@@ -1,9 +1,6 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
-import org.tamberlane.auction.key.Kind;
 
 /** A {@code banner} object. */
 public final class BannerSlot extends Slot {
@@ -15,51 +12,41 @@ public final class BannerSlot extends Slot {
 
     public final KeySet mimes = new KeySet();
     public final KeySet blockedTypes = new KeySet();
-    private final KeySet directions = new KeySet();
 
-    void read(JsonValues in) {
-        clear();
+    /** Its own size; 0 if unstated. */
+    public int width;
+
+    public int height;
+
+    /** Its {@code expdir}. */
+    public final KeySet directions = new KeySet();
+
+    @Override
+    public void clear() {
+        super.clear();
         formats.clear();
         mimes.clear();
         blockedTypes.clear();
-        int width = 0;
-        int height = 0;
-        boolean outer = in.beginPart();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.W -> width = in.integer(0);
-                case Field.H -> height = in.integer(0);
-                case Field.FORMAT -> {
-                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                        if (!formats.add().read(in)) {
-                            formats.removeLast();
-                        }
-                    }
-                }
-                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
-                case Field.EXPDIR -> readDirections(in);
-                case Field.BTYPE -> CommonValues.readCodes(in, blockedTypes);
-                default -> readShared(field, in);
-            }
-        }
+        directions.clear();
+        width = 0;
+        height = 0;
+    }
+
+    @Override
+    public void finish(boolean understood) {
         if (formats.size() == 0 && width > 0 && height > 0) {
             Format own = formats.add();
             own.clear();
             own.width = width;
             own.height = height;
         }
-        offered = in.endPart(outer) && formats.size() > 0;
-    }
-
-    /** A creative doesn't say which way it expands, so it goes only where every way is open. */
-    private void readDirections(JsonValues in) {
-        directions.clear();
-        CommonValues.readCodes(in, directions);
+        // A creative doesn't say which way it expands, so it goes only where every way is open.
         if (!directions.isEmpty() && !directions.containsAll(EVERY_DIRECTION, 0, EVERY_DIRECTION.length)) {
             for (int attribute : EXPANDABLE_ATTRIBUTES) {
                 blockedAttributes.add(KeySet.code(attribute));
             }
         }
+        offered = understood && formats.size() > 0;
     }
 
     public boolean takes(int width, int height) {
@@ -87,18 +74,22 @@ public final class BannerSlot extends Slot {
     public static final class Format {
         public int width;
         public int height;
-        private int widthRatio;
-        private int heightRatio;
-        private int minWidth;
-        private final Floor floor = new Floor();
+        public int widthRatio;
+        public int heightRatio;
+        public int minWidth;
+        public final Floor floor = new Floor();
 
-        private void clear() {
+        public void clear() {
             width = 0;
             height = 0;
             widthRatio = 0;
             heightRatio = 0;
             minWidth = 0;
             floor.clear();
+        }
+
+        public boolean statesSize() {
+            return (width > 0 && height > 0) || isRatio();
         }
 
         public boolean isRatio() {
@@ -110,29 +101,6 @@ public final class BannerSlot extends Slot {
                     || (isRatio()
                             && creativeWidth >= minWidth
                             && (long) creativeWidth * heightRatio == (long) creativeHeight * widthRatio);
-        }
-
-        boolean read(JsonValues in) {
-            clear();
-            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-                switch (field) {
-                    case Field.W -> width = in.integer(0);
-                    case Field.H -> height = in.integer(0);
-                    case Field.WRATIO -> widthRatio = in.integer(0);
-                    case Field.HRATIO -> heightRatio = in.integer(0);
-                    case Field.WMIN -> minWidth = in.minimum();
-                    case Field.EXT -> {
-                        for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
-                            floor.read(inner, in);
-                        }
-                    }
-                    default -> floor.read(field, in);
-                }
-            }
-            if (!floor.inDollars) {
-                in.raiseDoubt();
-            }
-            return (width > 0 && height > 0) || isRatio();
         }
     }
 }

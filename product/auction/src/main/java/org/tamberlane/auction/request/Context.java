@@ -1,8 +1,5 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
@@ -11,13 +8,10 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 
 /** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense matches no target, and passes no block. */
 public final class Context {
-    /** A page may have a hundred parent domains, or be a copy of a copy. */
-    static final int PAGE_EFFORT = 1000;
-
     /** Of the site or app, or both if the request has both. */
     public final KeySet properties = new KeySet();
 
-    public final Page page;
+    public final Page page = new Page();
 
     /** After {@link #applyPrivacy}, empty where their use is forbidden. */
     public final Segments segments = new Segments();
@@ -30,20 +24,16 @@ public final class Context {
     public final PrivacySignals privacy = new PrivacySignals();
 
     /** For all the request's imps. */
-    final Quantity quantity = new Quantity();
+    public final Quantity quantity = new Quantity();
 
     private final PrivacyPolicy policy = new PrivacyPolicy(privacy);
-    private final Place devicePlace = new Place();
-    private final Place homePlace = new Place();
-    private long siteDomain;
-    private long appBundle;
+    public final Place devicePlace = new Place();
+    public final Place homePlace = new Place();
+    public long siteDomain;
+    public long appBundle;
     private PrivacyTerms terms = PrivacyTerms.DEFAULT;
     private boolean privacyDecided;
     private boolean personalDataAllowed;
-
-    Context(JsonValues body) {
-        page = new Page(body);
-    }
 
     /** The device's place, or the user's if that alone names a country. */
     public Place place() {
@@ -89,84 +79,9 @@ public final class Context {
         homePlace.clear();
     }
 
-    void read(int object, JsonValues in) {
-        boolean outer = in.beginPart();
-        switch (object) {
-            case Field.DEVICE -> readDevice(in);
-            case Field.USER -> readUser(in);
-            case Field.REGS -> privacy.readRegs(in);
-            default -> readProperty(in, object == Field.APP);
-        }
-        in.endPart(outer);
-    }
-
     void finish() {
-        page.finish();
         properties.add(siteDomain);
         properties.add(appBundle);
         place().finish();
-    }
-
-    private void readProperty(JsonValues in, boolean isApp) {
-        int position = in.position();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.DOMAIN || field == Field.PAGE) {
-                in.effort.spend(PAGE_EFFORT);
-            }
-            if (field == Field.DOMAIN && !isApp) {
-                siteDomain = CommonValues.readKey(in, Kind.PROPERTY);
-            } else if (field == Field.BUNDLE && isApp) {
-                appBundle = Apps.key(CommonValues.readApp(in));
-            } else {
-                quantity.read(field, in);
-            }
-        }
-        page.add(position);
-    }
-
-    private void readDevice(JsonValues in) {
-        if (in.atMisshapenObject()) {
-            devicePlace.obscure();
-            privacy.forbid();
-        }
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.GEO -> devicePlace.read(in);
-                case Field.OS -> operatingSystem = CommonValues.readKey(in, Kind.OPERATING_SYSTEM);
-                case Field.DEVICETYPE -> deviceType = in.integer(0);
-                case Field.DNT, Field.LMT -> privacy.readOptOutFlag(in);
-                case Field.EXT -> readDeviceExt(in);
-                default -> in.skip();
-            }
-        }
-    }
-
-    private void readDeviceExt(JsonValues in) {
-        if (in.atMisshapenObject()) {
-            privacy.forbid();
-        }
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.ATTS) {
-                privacy.readTrackingStatus(in);
-            } else {
-                quantity.read(field, in);
-            }
-        }
-    }
-
-    private void readUser(JsonValues in) {
-        if (in.atMisshapenObject()) {
-            homePlace.obscure();
-            privacy.forbid();
-        }
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.GEO -> homePlace.read(in);
-                case Field.DATA -> segments.read(in);
-                case Field.CONSENT -> privacy.readConsent(in);
-                case Field.EXT -> privacy.readUserExt(in);
-                default -> in.skip();
-            }
-        }
     }
 }

@@ -1,14 +1,12 @@
 package org.tamberlane.auction.request;
 
-import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.ParsedAddresses;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.meaning.Categories;
 import org.tamberlane.campaign.meaning.Category;
 
@@ -29,8 +27,33 @@ public final class CreativeLimits {
     private final ParsedAddresses sites = new ParsedAddresses(Kind.PROPERTY::addUntidy);
     private final ParsedAddresses apps = new ParsedAddresses(Apps::addBlocked);
 
-    void clear() {
+    /** The lists whose entries may be spelt loosely. */
+    public enum Listing {
+        BCAT,
+        ACAT,
+        BADV,
+        BAPP
+    }
 
+    /** Adds an entry of one of the lists. False if it has a wildcard that can't be matched. */
+    public boolean add(Listing list, Text entry, Effort effort) {
+        if (list == Listing.BADV || list == Listing.BAPP) {
+            if (Kind.PROPERTY.addPlain(entry, blockedAdvertisers)) {
+                return true;
+            }
+            effort.spendOnParsing(entry, Integer.MAX_VALUE);
+            return (list == Listing.BADV ? sites : apps).add(entry, blockedAdvertisers, effort);
+        }
+        KeySet codes = list == Listing.BCAT ? blockedCodes : allowedCodes;
+        (list == Listing.BCAT ? blockedCategories : allowedCategories).add(entry, effort);
+        if (Kind.CATEGORY.addPlain(entry, codes)) {
+            return true;
+        }
+        effort.spendOnParsing(entry, Integer.MAX_VALUE);
+        return Kind.CATEGORY.addUntidy(entry, codes);
+    }
+
+    void clear() {
         blockedCategories.clear();
         blockedCodes.clear();
         allowedCodes.clear();
@@ -48,40 +71,5 @@ public final class CreativeLimits {
     /** False if {@code bcat} has a public code that we don't know. */
     public boolean canBeJudged() {
         return categoryTaxonomy == Categories.FIRST_TAXONOMY || !blockedCategories.hasUnknownNumber();
-    }
-
-    void read(int field, JsonValues in) {
-        switch (field) {
-            case Field.BCAT -> readList(in, Kind.CATEGORY, blockedCodes, blockedCategories, null);
-            case Field.ACAT -> readList(in, Kind.CATEGORY, allowedCodes, allowedCategories, null);
-            case Field.CATTAX -> categoryTaxonomy = Math.max(in.integer(0), Categories.FIRST_TAXONOMY);
-            case Field.BADV -> readList(in, Kind.PROPERTY, blockedAdvertisers, null, sites);
-            case Field.BAPP -> readList(in, Kind.PROPERTY, blockedAdvertisers, null, apps);
-            case Field.WLANG, Field.WLANGB -> CommonValues.readKeys(in, Kind.LANGUAGE, allowedLanguages);
-            default -> in.skip();
-        }
-    }
-
-    private static void readList(
-            JsonValues in,
-            Kind kind,
-            KeySet keys,
-            @Nullable CategoryList categories,
-            @Nullable ParsedAddresses addresses) {
-        boolean loneValue = in.atScalar();
-        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            Text entry = in.text();
-            if (categories != null) {
-                categories.add(entry, in.effort);
-            }
-            if (kind.addPlain(entry, keys)) {
-                continue;
-            }
-            in.effort.spendOnParsing(entry, Integer.MAX_VALUE);
-            if (!(addresses != null ? addresses.add(entry, keys, in.effort) : kind.addUntidy(entry, keys))
-                    || (loneValue && entry.find(',', 0) < entry.length())) {
-                in.raiseDoubt();
-            }
-        }
     }
 }

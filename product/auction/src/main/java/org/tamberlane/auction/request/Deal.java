@@ -1,10 +1,9 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 
 /** Terms agreed in advance between a seller and some buyers. */
 public final class Deal {
@@ -22,7 +21,7 @@ public final class Deal {
     /** The {@code at} field, which overrides the request's, or 0. */
     public int auctionType;
 
-    private void clear() {
+    public void clear() {
         id.clear();
         floor.clear();
         allowedSeats.clear();
@@ -30,25 +29,14 @@ public final class Deal {
         auctionType = 0;
     }
 
-    public boolean isOpenTo(long seat) {
-        return floor.inDollars && allowedSeats.allows(seat);
+    /** Once it is filled. False if it has no id. */
+    public boolean finish(Effort effort) {
+        Kind.DEAL.spendOnKey(id, effort);
+        key = Kind.DEAL.key(id);
+        return key != Kind.NO_KEY;
     }
 
-    /** Whether it has an id and all its terms could be read. */
-    boolean read(JsonValues in) {
-        clear();
-        boolean outer = in.beginPart();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.ID -> CommonValues.readId(in, id);
-                case Field.AT -> auctionType = in.integer(0);
-                case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, allowedSeats);
-                case Field.WADOMAIN -> CommonValues.readKeys(in, Kind.PROPERTY, allowedAdvertisers);
-                default -> floor.read(field, in);
-            }
-        }
-        Kind.DEAL.spendOnKey(id, in.effort);
-        key = Kind.DEAL.key(id);
-        return in.endPart(outer) && key != Kind.NO_KEY;
+    public boolean isOpenTo(long seat) {
+        return floor.inDollars && allowedSeats.allows(seat);
     }
 }

@@ -1,8 +1,6 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /**
  * The least that an imp, one of its formats or sizes, or a deal accepts, in nano-dollars per thousand impressions. Amounts are
@@ -11,15 +9,13 @@ import org.tamberlane.auction.json.Text;
 public final class Floor {
     public static final long UNSTATED = -1;
 
-    private static final int NANO_DECIMALS = 9;
-
     public boolean inDollars;
 
     /** The highest {@code bidfloor}, or {@link #UNSTATED}. */
     public long flatCpmNanoUsd;
 
-    private long cpmNanoUsdPerSecond;
-    private final Pool<Range> ranges = new Pool<>(Range::new, Limits.OBJECTS_PER_LIST, "duration floors");
+    public long cpmNanoUsdPerSecond;
+    public final Pool<Range> ranges = new Pool<>(Range::new, Limits.OBJECTS_PER_LIST, "duration floors");
 
     public boolean dependsOnDuration() {
         return cpmNanoUsdPerSecond > 0 || ranges.size() > 0;
@@ -43,55 +39,30 @@ public final class Floor {
         return floor;
     }
 
+    public void addCurrency(Text currency) {
+        inDollars &= currency.isEmpty() || currency.is("usd");
+    }
+
     int rangeCount() {
         return ranges.size();
     }
 
-    void clear() {
+    public void clear() {
         inDollars = true;
         flatCpmNanoUsd = UNSTATED;
         cpmNanoUsdPerSecond = 0;
         ranges.clear();
     }
 
-    void read(int field, JsonValues in) {
-        switch (field) {
-            case Field.BIDFLOOR -> flatCpmNanoUsd = Math.max(flatCpmNanoUsd, in.decimal(NANO_DECIMALS, UNSTATED));
-            case Field.BIDFLOORCUR -> {
-                Text currency = in.text();
-                inDollars &= currency.isEmpty() || currency.is("usd");
-            }
-            case Field.MINCPMPERSEC -> cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
-            case Field.DURFLOORS -> {
-                for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                    ranges.add().read(in);
-                }
-            }
-            default -> in.skip();
-        }
-    }
+    public static final class Range {
+        public int minSeconds;
+        public int maxSeconds;
+        public long cpmNanoUsd;
 
-    private static final class Range {
-        int minSeconds;
-        int maxSeconds;
-        long cpmNanoUsd;
-
-        private void clear() {
+        public void clear() {
             minSeconds = 0;
             maxSeconds = Integer.MAX_VALUE;
             cpmNanoUsd = UNSTATED;
-        }
-
-        void read(JsonValues in) {
-            clear();
-            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-                switch (field) {
-                    case Field.MINDUR -> minSeconds = in.minimum();
-                    case Field.MAXDUR -> maxSeconds = in.maximum();
-                    case Field.BIDFLOOR -> cpmNanoUsd = in.decimal(NANO_DECIMALS, UNSTATED);
-                    default -> in.skip();
-                }
-            }
         }
     }
 }

@@ -1,8 +1,6 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Text;
 
 /** One impression on offer. */
 public final class Imp {
@@ -27,11 +25,11 @@ public final class Imp {
     public boolean understood;
 
     public final Marketplace marketplace = new Marketplace();
-    private final Quantity quantity = new Quantity();
-    private int expirySeconds;
+    public final Quantity quantity = new Quantity();
+    public int expirySeconds;
     private long displayWallMillis;
 
-    private void clear() {
+    public void clear() {
         id.clear();
         banner.offered = false;
         video.offered = false;
@@ -44,6 +42,11 @@ public final class Imp {
         expirySeconds = 0;
         displayWallMillis = 0;
         quantity.clear();
+    }
+
+    /** Takes epoch milliseconds or seconds, and keeps the latest. */
+    public void addDisplayTime(long time) {
+        displayWallMillis = Math.max(displayWallMillis, time < LEAST_EPOCH_MILLIS ? Math.max(0, time) * 1000 : time);
     }
 
     public boolean offersAnyFormat() {
@@ -74,48 +77,5 @@ public final class Imp {
                 ? Math.max(banner.statedMillionths(0), nativeSlot.statedMillionths(0))
                 : Math.max(video.statedMillionths(durationSeconds), audio.statedMillionths(durationSeconds));
         return Math.max(quantity.millionths(durationSeconds), bySlot);
-    }
-
-    void read(JsonValues in, JsonValues embedded) {
-        clear();
-        boolean outer = in.beginPart();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.ID -> CommonValues.readId(in, id);
-                case Field.BANNER -> banner.read(in);
-                case Field.VIDEO -> video.read(in);
-                case Field.AUDIO -> audio.read(in);
-                case Field.NATIVE -> nativeSlot.read(in, embedded);
-
-                case Field.PMP -> marketplace.read(in);
-                case Field.SECURE -> secure = in.flag();
-                case Field.EXP -> expirySeconds = in.minimum();
-                case Field.EXT -> readExt(in);
-                default -> readBillingTerm(field, in);
-            }
-        }
-        understood = in.endPart(outer) && quantity.understood;
-    }
-
-    private void readExt(JsonValues in) {
-        long outside = floor.flatCpmNanoUsd;
-        floor.flatCpmNanoUsd = extFloorCpmNanoUsd;
-        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
-            readBillingTerm(field, in);
-        }
-        extFloorCpmNanoUsd = floor.flatCpmNanoUsd;
-        floor.flatCpmNanoUsd = Math.max(outside, extFloorCpmNanoUsd);
-    }
-
-    /** These may stand in {@code ext} too. */
-    private void readBillingTerm(int field, JsonValues in) {
-        if (field == Field.DT || field == Field.DISPLAYTIME) {
-            long time = Math.max(0, in.decimal(0, 0));
-            displayWallMillis = Math.max(displayWallMillis, time < LEAST_EPOCH_MILLIS ? time * 1000 : time);
-        } else if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
-            floor.read(field, in);
-        } else {
-            quantity.readInImp(field, in);
-        }
     }
 }

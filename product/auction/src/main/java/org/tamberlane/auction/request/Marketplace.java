@@ -1,8 +1,5 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-
 /** A {@code pmp} object. */
 public final class Marketplace {
     /** Those that could be read. */
@@ -10,31 +7,12 @@ public final class Marketplace {
 
     public boolean dealsOnly;
 
-    boolean stated;
+    /** Whether it lists a deal or says if the auction is private. */
+    public boolean stated;
 
     void clear() {
         deals.clear();
         dealsOnly = false;
         stated = false;
-    }
-
-    void read(JsonValues in) {
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.PRIVATE_AUCTION -> {
-                    stated = true;
-                    dealsOnly = in.flag();
-                }
-                case Field.DEALS -> {
-                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                        stated = true;
-                        if (!deals.add().read(in)) {
-                            deals.removeLast();
-                        }
-                    }
-                }
-                default -> in.skip();
-            }
-        }
     }
 }

@@ -1,7 +1,5 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 
@@ -37,41 +35,13 @@ public final class MediaSlot extends Slot {
     /** Its {@code poddedupe}. */
     public final KeySet podSeparations = new KeySet();
 
-    void read(JsonValues in) {
-        clear();
-        boolean outer = in.beginPart();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
-                case Field.PROTOCOLS, Field.PROTOCOL -> CommonValues.readCodes(in, protocols);
-                case Field.DELIVERY -> CommonValues.readCodes(in, deliveryMethods);
-                case Field.RQDDURS -> CommonValues.readCodes(in, exactDurations);
-                case Field.MINDURATION -> minSeconds = in.minimum();
-                case Field.MAXDURATION, Field.PODDUR -> maxSeconds = Math.min(maxSeconds, in.maximum());
-                case Field.MINBITRATE -> minKbps = in.minimum();
-                case Field.MAXBITRATE -> maxKbps = in.maximum();
-                case Field.W -> width = in.integer(0);
-                case Field.H -> height = in.integer(0);
-                case Field.LINEARITY -> linearity = in.integer(0);
-                case Field.SKIP -> allowsSkipping = in.flagOrOther(1) == 1;
-                case Field.MAXSEQ -> maxAds = in.maximum();
-                case Field.PODID -> pod = CommonValues.readKey(in, Kind.POD);
-                case Field.PODDEDUPE -> CommonValues.readCodes(in, podSeparations);
-                case Field.COMPANIONAD -> {
-                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                        showsCompanions |= in.atObject();
-                        in.skip();
-                    }
-                }
-                case Field.MINCPMPERSEC, Field.DURFLOORS -> floor.read(field, in);
-                default -> readShared(field, in);
-            }
-        }
-        offered = in.endPart(outer) && !mimes.isEmpty();
+    @Override
+    public void finish(boolean understood) {
+        offered = understood && !mimes.isEmpty();
     }
 
     @Override
-    void clear() {
+    public void clear() {
         super.clear();
         mimes.clear();
         protocols.clear();

@@ -1,11 +1,9 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.Countries;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.text.Text;
 
 /** A {@code geo} object. */
 public final class Place {
@@ -37,34 +35,13 @@ public final class Place {
     }
 
     /** For a place that is stated, and can't be read. */
-    void obscure() {
+    public void obscure() {
         country = UNCLEAR_COUNTRY;
     }
 
-    void read(JsonValues in) {
-        if (in.atMisshapenObject()) {
-            obscure();
-        }
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.COUNTRY -> readCountry(in);
-                case Field.CITY -> city = CommonValues.readKey(in, Kind.CITY);
-                case Field.REGION -> {
-                    Text region = in.text();
-                    regionLength = region.length() <= MAX_REGION_BYTES ? region.length() : 0;
-                    System.arraycopy(region.bytes(), region.offset(), prefixedRegion, PREFIX_LENGTH, regionLength);
-                }
-                default -> in.skip();
-            }
-        }
-    }
-
-    private void readCountry(JsonValues in) {
-        boolean scalar = in.atScalar();
-        country = CommonValues.readKey(in, Kind.COUNTRY);
-        if (!scalar) {
-            obscure();
-        }
+    public void setRegion(Text region) {
+        regionLength = region.length() <= MAX_REGION_BYTES ? region.length() : 0;
+        System.arraycopy(region.bytes(), region.offset(), prefixedRegion, PREFIX_LENGTH, regionLength);
     }
 
     /** Works out the region's keys, which need the country. */

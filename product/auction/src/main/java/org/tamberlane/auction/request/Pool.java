@@ -2,7 +2,7 @@ package org.tamberlane.auction.request;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.tamberlane.auction.json.MalformedRequest;
+import org.tamberlane.auction.text.MalformedRequest;
 
 /** A bounded list whose items are reused from one request to the next. */
 public final class Pool<T> {
@@ -33,7 +33,7 @@ public final class Pool<T> {
     }
 
     /** The item still holds what an earlier request put in it. */
-    T add() {
+    public T add() {
         if (size == limit) {
             throw new MalformedRequest("more than " + limit + " " + plural);
         }
@@ -43,11 +43,11 @@ public final class Pool<T> {
         return get(size++);
     }
 
-    void removeLast() {
+    public void removeLast() {
         size--;
     }
 
-    void clear() {
+    public void clear() {
         if (size > MAX_KEPT) {
             items = Arrays.copyOf(items, MAX_KEPT);
         }

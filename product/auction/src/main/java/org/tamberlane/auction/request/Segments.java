@@ -2,8 +2,6 @@ package org.tamberlane.auction.request;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 
@@ -17,13 +15,14 @@ public final class Segments {
     public final KeySet ids = new KeySet();
 
     /** False if part of {@code user.data} made no sense, so that the user may be in more segments than these. */
-    boolean complete;
+    public boolean complete;
 
     /** For each {@code data} object: its provider's id, its name, the number of its segments, and their ids. */
     private final LongArrayList groups = new LongArrayList();
 
     private final KeySet withProviders = new KeySet();
     private int count;
+    private int openGroup;
 
     /** The key of one provider's segment. */
     public static long key(long provider, long id) {
@@ -56,47 +55,19 @@ public final class Segments {
         complete = true;
     }
 
-    void read(JsonValues in) {
-        boolean outer = in.beginPart();
-        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            readProvider(in);
-        }
-        complete &= in.endPart(outer);
+    /** Starts a {@code data} object, to which {@link #add} adds until {@link #endProvider}. */
+    public void startProvider() {
+        openGroup = groups.size();
+        groups.size(openGroup + GROUP_HEADER_WORDS);
     }
 
-    private void readProvider(JsonValues in) {
-        long providerId = Kind.NO_KEY;
-        long name = Kind.NO_KEY;
-        int header = groups.size();
-        groups.size(header + GROUP_HEADER_WORDS);
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.ID -> providerId = CommonValues.readKey(in, Kind.PROVIDER);
-                case Field.NAME -> name = CommonValues.readKey(in, Kind.PROVIDER);
-                case Field.SEGMENT -> {
-                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                        readSegment(in);
-                    }
-                }
-                default -> in.skip();
-            }
-        }
-        groups.set(header, providerId);
-        groups.set(header + 1, name);
-        groups.set(header + 2, groups.size() - header - GROUP_HEADER_WORDS);
+    public void endProvider(long providerId, long name) {
+        groups.set(openGroup, providerId);
+        groups.set(openGroup + 1, name);
+        groups.set(openGroup + 2, groups.size() - openGroup - GROUP_HEADER_WORDS);
     }
 
-    private void readSegment(JsonValues in) {
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.ID) {
-                add(CommonValues.readKey(in, Kind.SEGMENT));
-            } else {
-                in.skip();
-            }
-        }
-    }
-
-    private void add(long id) {
+    public void add(long id) {
         if (id != Kind.NO_KEY) {
             Limits.checkTargetedValues(++count);
             ids.add(id);

@@ -1,7 +1,5 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
 
 /** One of the formats in which an imp is offered. Its other fields mean something only while it is offered. */
@@ -15,40 +13,19 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
     /** Some exchanges give each format a {@code bidfloor}, in it or in its {@code ext}. */
     public final Floor ownFloor = new Floor();
 
-    private final Quantity quantity = new Quantity();
+    public final Quantity quantity = new Quantity();
+
+    /** Once it is filled, with whether all of it made sense. */
+    public abstract void finish(boolean understood);
 
     long statedMillionths(int durationSeconds) {
         return offered ? quantity.millionths(durationSeconds) : 0;
     }
 
-    void clear() {
+    public void clear() {
         quantity.clear();
         ownFloor.clear();
         blockedAttributes.clear();
         apis.clear();
-    }
-
-    void readShared(int field, JsonValues in) {
-        switch (field) {
-            case Field.BATTR -> CommonValues.readCodes(in, blockedAttributes);
-            case Field.API -> CommonValues.readCodes(in, apis);
-            case Field.EXT -> {
-                for (int inner = in.firstFieldIfObject(); inner != Field.NONE; inner = in.nextField()) {
-                    readTerm(inner, in);
-                }
-            }
-            default -> readTerm(field, in);
-        }
-    }
-
-    private void readTerm(int field, JsonValues in) {
-        if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
-            ownFloor.read(field, in);
-        } else {
-            quantity.read(field, in);
-        }
-        if (!quantity.understood || !ownFloor.inDollars) {
-            in.raiseDoubt();
-        }
     }
 }

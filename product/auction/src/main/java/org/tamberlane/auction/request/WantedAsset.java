@@ -1,9 +1,6 @@
 package org.tamberlane.auction.request;
 
-import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
-import org.tamberlane.auction.key.Kind;
 
 /** One part that a native slot asks for. */
 public final class WantedAsset {
@@ -29,7 +26,14 @@ public final class WantedAsset {
     public int minWidth;
     public int minHeight;
 
-    private void clear() {
+    /** Once it is filled. */
+    public void finish() {
+        if (id < 0) {
+            sort = Sort.OTHER;
+        }
+    }
+
+    public void clear() {
         mimes.clear();
         sort = Sort.OTHER;
         id = -1;
@@ -40,43 +44,5 @@ public final class WantedAsset {
         height = 0;
         minWidth = 0;
         minHeight = 0;
-    }
-
-    void read(JsonValues in) {
-        clear();
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.ID -> id = in.integer(-1);
-                case Field.REQUIRED -> required = in.flag();
-                case Field.TITLE -> readDetails(in, Sort.TITLE);
-                case Field.IMG -> readDetails(in, Sort.IMAGE);
-                case Field.DATA -> readDetails(in, Sort.DATA);
-                default -> in.skip();
-            }
-        }
-        if (id < 0) {
-            sort = Sort.OTHER;
-        }
-    }
-
-    private void readDetails(JsonValues in, Sort sortOfDetails) {
-        boolean scalar = in.atScalar();
-        int first = in.firstField();
-        // Some exchanges write every sort, and leave empty those that they don't want.
-        if (first != Field.NONE || (!scalar && sort == Sort.OTHER)) {
-            sort = sortOfDetails;
-        }
-        for (int field = first; field != Field.NONE; field = in.nextField()) {
-            switch (field) {
-                case Field.TYPE -> type = in.integer(0);
-                case Field.LEN -> maxCharacters = in.maximum();
-                case Field.W -> width = in.integer(0);
-                case Field.H -> height = in.integer(0);
-                case Field.WMIN -> minWidth = in.minimum();
-                case Field.HMIN -> minHeight = in.minimum();
-                case Field.MIMES -> CommonValues.readKeys(in, Kind.MIME, mimes);
-                default -> in.skip();
-            }
-        }
     }
 }

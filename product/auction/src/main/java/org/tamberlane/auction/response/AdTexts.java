@@ -3,10 +3,12 @@ package org.tamberlane.auction.response;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.meaning.Declarations;
@@ -50,38 +52,33 @@ public final class AdTexts {
         out.words()[starts] = Clauses.pack(poolStart, out.size());
     }
 
-    /** Roughly the most bytes that the bid's creative can take. */
-    public static long size(Bid bid) {
-        long[] words = bid.page();
-        long templates = range(bid, 1 + bid.fit.creativeIndex);
-        int fixed = Clauses.end(words, bid.row() + Clauses.high(templates));
+    /** Roughly the most bytes that the fit's creative can take. */
+    public static long size(long[] words, int row, Fit fit, NativeSlot slot) {
+        long templates = range(words, row, 1 + fit.creativeIndex);
+        int fixed = Clauses.end(words, row + Clauses.high(templates));
         int next = Clauses.end(words, fixed);
-        int end = bid.row() + Clauses.low(templates);
-        return Template.size(words, fixed)
-                + (next < end ? NativeMarkup.size(words, next, end, bid.imp().nativeSlot) : 0);
+        int end = row + Clauses.low(templates);
+        return Template.size(words, fixed) + (next < end ? NativeMarkup.size(words, next, end, slot) : 0);
     }
 
-    public static void fillCreativeId(Bid bid, JsonOutput id) {
-        int start = bid.row() + Clauses.high(range(bid, 1 + bid.fit.creativeIndex));
-        Template.fill(bid.page(), start, bid.row() + Clauses.high(range(bid, 0)), 0, id);
+    public static void fillCreativeId(long[] words, int row, Fit fit, Output<?> id) {
+        int start = row + Clauses.high(range(words, row, 1 + fit.creativeIndex));
+        Template.fill(words, start, row + Clauses.high(range(words, row, 0)), 0, id);
     }
 
     /** Appends the creative's fields to a response that stops inside a string. {@code url} is as in {@link Template#fill}. */
-    static void fill(Bid bid, long url, JsonOutput response) {
-        long[] words = bid.page();
-        int row = bid.row();
-        int pool = row + Clauses.high(range(bid, 0));
-        long templates = range(bid, 1 + bid.fit.creativeIndex);
+    public static void fill(long[] words, int row, Fit fit, NativeSlot slot, long url, JsonOutput response) {
+        int pool = row + Clauses.high(range(words, row, 0));
+        long templates = range(words, row, 1 + fit.creativeIndex);
         int next = Template.fill(words, Clauses.end(words, row + Clauses.high(templates)), pool, url, response);
         if (next < row + Clauses.low(templates)) {
-            NativeMarkup.fill(words, bid.fit.ad, next, bid.imp().nativeSlot, pool, url, response);
+            NativeMarkup.fill(words, fit.ad, next, slot, pool, url, response);
         }
     }
 
     /** A start in the row, above its end. */
-    private static long range(Bid bid, int part) {
-        long[] words = bid.page();
-        return words[CampaignRules.texts(words, bid.row()) + part];
+    private static long range(long[] words, int row, int part) {
+        return words[CampaignRules.texts(words, row) + part];
     }
 
     private void write(String campaignId, Creative creative) {

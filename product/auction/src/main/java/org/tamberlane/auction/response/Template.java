@@ -2,6 +2,7 @@ package org.tamberlane.auction.response;
 
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Creative;
 
 /**
@@ -11,6 +12,9 @@ import org.tamberlane.campaign.Creative;
 final class Template {
     private static final String MACRO = Creative.BILLING_MACRO;
     private static final long GAP = -1;
+
+    /** About the longest notice URL, which holds the longest ids. */
+    private static final int URL_BYTES = 1024;
 
     /** These end the billing URL or start another term of it. Any other text would run into its last number, so a semicolon goes between. */
     private static final String AFTER_URL = "\"'`<]) \t\r\n\\&;?#";
@@ -32,7 +36,7 @@ final class Template {
      * @param pool where the row's pool starts
      * @param url the billing URL's start in the response, above its length
      */
-    static int fill(long[] words, int clause, int pool, long url, JsonOutput out) {
+    static int fill(long[] words, int clause, int pool, long url, Output<?> out) {
         int end = Clauses.end(words, clause);
         for (int at = clause + 1; at < end; at++) {
             if (words[at] == GAP) {
@@ -48,7 +52,7 @@ final class Template {
     static long size(long[] words, int clause) {
         long bytes = 0;
         for (int at = clause + 1, end = Clauses.end(words, clause); at < end; at++) {
-            bytes += words[at] == GAP ? ResponseWriter.URL_BYTES : Clauses.low(words[at]);
+            bytes += words[at] == GAP ? URL_BYTES : Clauses.low(words[at]);
         }
         return bytes;
     }

@@ -2,8 +2,8 @@ package org.tamberlane.auction.response;
 
 import java.util.Arrays;
 import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.Words;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.text.Words;
 
 /**
  * The bytes of one row's {@link Template}s. A campaign's creatives mostly differ in a few places, so a long run that it has

@@ -106,6 +106,7 @@ public final class CampaignRules {
     /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
     private static boolean meetsTerms(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
         fit.deal = Fit.NO_DEAL;
+        fit.priceIsAgreed = false;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
         int deals = audience(row); // They come first.
         if (deals == firstAd(words, row) || Clauses.code(words[deals]) != Audience.DEALS) {
@@ -141,6 +142,7 @@ public final class CampaignRules {
                 return false;
             }
             fit.cpmNanoUsd = floor;
+            fit.priceIsAgreed = true;
         }
         return true;
     }

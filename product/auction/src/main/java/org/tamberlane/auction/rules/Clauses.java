@@ -3,9 +3,9 @@ package org.tamberlane.auction.rules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.Reading;
 

@@ -32,6 +32,16 @@ public final class Fit {
     /** 0 for banners and native ads. */
     public int durationSeconds;
 
+    /** Whether a deal has fixed the price. */
+    public boolean priceIsAgreed;
+
+    public void copy(Fit other) {
+        slot = other.slot;
+        revision = other.revision;
+        address = other.address;
+        setCreative(other.creativeIndex, other.ad, other);
+    }
+
     void setCreative(int index, int adStart, Fit terms) {
         creativeIndex = index;
         ad = adStart;
@@ -40,6 +50,7 @@ public final class Fit {
         deal = terms.deal;
         cpmNanoUsd = terms.cpmNanoUsd;
         floorCpmNanoUsd = terms.floorCpmNanoUsd;
+        priceIsAgreed = terms.priceIsAgreed;
         durationSeconds = terms.durationSeconds;
     }
 }

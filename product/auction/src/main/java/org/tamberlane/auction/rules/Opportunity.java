@@ -1,10 +1,10 @@
 package org.tamberlane.auction.rules;
 
-import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
+import org.tamberlane.auction.settings.ExchangeSettings;
 
 /** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
 public final class Opportunity {

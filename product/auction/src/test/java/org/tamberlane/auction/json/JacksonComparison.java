@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.MalformedRequest;
 
 /** Holds the reader to Jackson: both must accept the same documents, and see the same things in them. */
 public final class JacksonComparison {

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
-import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.notice.NoticeUrls;
@@ -31,7 +33,8 @@ public final class BidEndpoint {
     private final BidderParts parts;
     private final Reservations reservations;
     private final Auctioneer auctioneer;
-    private final JsonOutput json = new JsonOutput();
+    private final JsonDecoder decoder = new JsonDecoder();
+    private final JsonEncoder encoder = new JsonEncoder();
     private final List<Unsettled> unsettled = new ArrayList<>();
     private int tags;
     private int settled;
@@ -62,7 +65,7 @@ public final class BidEndpoint {
     private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(body.array(), body.arrayOffset() + body.position(), body.remaining());
+            return auctioneer.read(decoder, body.array(), body.arrayOffset() + body.position(), body.remaining());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;
@@ -102,8 +105,7 @@ public final class BidEndpoint {
                 responder.send(Answer.NO_CONTENT);
                 return;
             }
-            json.clear();
-            auctioneer.writeResponse(exchange.auction(), json);
+            Output<?> json = auctioneer.writeResponse(encoder, exchange.auction());
             responder.sendBefore(reservations.sendByNanos(), json.bytes(), json.length(), tagResponse(bids, meters));
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.

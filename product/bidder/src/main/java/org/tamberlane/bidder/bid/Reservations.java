@@ -11,8 +11,8 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
-import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.json.Text;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.escrow.bidder.Source;
@@ -52,19 +52,19 @@ final class Reservations implements Buyer {
         private boolean test;
 
         @Override
-        public void writeBidId(JsonOutput out) {
+        public void writeBidId(Output<?> out) {
             out.raw(shards[shard].idPrefix).base36(number);
         }
 
         @Override
-        public void writeWinUrl(Bid bid, JsonOutput out) {
+        public void writeWinUrl(Bid bid, Output<?> out) {
             describe(bid, this);
             Objects.requireNonNull(urls)
                     .writeWin(token, Objects.requireNonNull(exchange).auction().price(), out);
         }
 
         @Override
-        public void writeLossUrl(Bid bid, JsonOutput out) {
+        public void writeLossUrl(Bid bid, Output<?> out) {
             Objects.requireNonNull(urls).writeLoss(token, out);
         }
     }
@@ -279,7 +279,7 @@ final class Reservations implements Buyer {
         token.timeMillis = wallMillis;
         byte[] name = Objects.requireNonNull(exchange).auction().nameBytes();
         token.exchange.set(name, 0, name.length);
-        JsonOutput creative = bid.creativeId();
+        Output<?> creative = bid.creativeId();
         token.creative.set(creative.bytes(), 0, creative.length());
         set(token.requestId, bid.requestId());
         set(token.impId, bid.impId());

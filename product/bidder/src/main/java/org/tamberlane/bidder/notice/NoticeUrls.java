@@ -7,11 +7,11 @@ import static org.tamberlane.auction.Bid.costNanoUsd;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
@@ -49,7 +49,7 @@ public final class NoticeUrls {
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
 
-    public void writeWin(Token token, PriceFormat price, JsonOutput out) {
+    public void writeWin(Token token, PriceFormat price, Output<?> out) {
         out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(price.macro());
         if (token.quantityMillionths != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
@@ -60,7 +60,7 @@ public final class NoticeUrls {
     }
 
     /** Trims the token. */
-    public void writeLoss(Token token, JsonOutput out) {
+    public void writeLoss(Token token, Output<?> out) {
         token.trimForLoss();
         out.raw(lossStart).raw(tokens.sign(Purpose.LOSS, token)).raw(REASON);
     }

@@ -16,10 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
-import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
+import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.index.CampaignIndex;
+import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Definition;
@@ -123,7 +124,8 @@ class CampaignIndexerTest implements Buyer {
                 .getBytes(UTF_8);
         var auctioneer = new Auctioneer(this, 1);
         asked.clear();
-        assertThat(auctioneer.read(request, 0, request.length)).isTrue();
+        assertThat(auctioneer.read(new JsonDecoder(), request, 0, request.length))
+                .isTrue();
         auctioneer.bid(
                 indexer.index(),
                 ExchangeSettings.standard("x", false),

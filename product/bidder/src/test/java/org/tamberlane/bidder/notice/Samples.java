@@ -2,12 +2,12 @@ package org.tamberlane.bidder.notice;
 
 import java.util.List;
 import java.util.Map;
-import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.notice.PriceUnit;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.message.Bid;

@@ -40,7 +40,10 @@ public final class CampaignJson {
     /** A campaign to take the place of {@code stored}, whose flaws it may keep. */
     public static Campaign read(ObjectNode json, @Nullable PackedCampaign stored) {
         Campaign campaign = new Value(json, "").object(fields -> campaign(fields, offer(fields), stored));
-        Flaws.refuseNew(campaign, () -> stored == null ? List.of() : Flaws.of(stored.unpack()));
+        Flaws.firstRefused(campaign, () -> stored == null ? List.of() : Flaws.of(stored.unpack()))
+                .ifPresent(flaw -> {
+                    throw new InvalidFieldException(flaw.field(), flaw.explanation());
+                });
         return campaign;
     }
 

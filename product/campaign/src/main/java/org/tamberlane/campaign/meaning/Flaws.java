@@ -2,6 +2,7 @@ package org.tamberlane.campaign.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,7 +13,6 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Segment;
 import org.tamberlane.campaign.Targeting;
-import org.tamberlane.campaign.json.InvalidFieldException;
 
 /** Finds the {@link Flaw}s of a campaign. */
 public final class Flaws {
@@ -35,18 +35,16 @@ public final class Flaws {
         return flaws.found;
     }
 
-    /** Throws for the first flaw that a write would bring in. Those already stored must not stop a cut or a pause. */
-    public static void refuseNew(Campaign wanted, Supplier<List<Flaw>> stored) {
+    /** The first flaw that a write would bring in, and may not. Those already stored must not stop a cut or a pause. */
+    public static Optional<Flaw> firstRefused(Campaign wanted, Supplier<List<Flaw>> stored) {
         List<Flaw> flaws = of(wanted).stream().filter(Flaw::refused).toList();
         if (flaws.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         Set<Flaw> old = stored.get().stream().map(Flaw::withoutPosition).collect(Collectors.toSet());
-        for (Flaw flaw : flaws) {
-            if (!old.contains(flaw.withoutPosition())) {
-                throw new InvalidFieldException(flaw.field(), flaw.explanation());
-            }
-        }
+        return flaws.stream()
+                .filter(flaw -> !old.contains(flaw.withoutPosition()))
+                .findFirst();
     }
 
     private void checkTargeting(String path, Targeting targeting) {

@@ -1,4 +1,4 @@
-package org.tamberlane.auction;
+package org.tamberlane.auction.settings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,11 +7,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.text.Text;
 
 /** How one exchange differs from another in what it sends and expects. Immutable. */
 public final class ExchangeSettings {
@@ -32,8 +32,8 @@ public final class ExchangeSettings {
     private final long nameKey;
     private final long seatKey;
     private final byte[] nameBytes;
-    private final byte[] bidEnd;
-    private final byte[] responseEnd;
+    private final @Nullable Text seatText;
+    private final @Nullable Text bidExtText;
 
     /**
      * Throws {@link IllegalArgumentException} for settings that no bid could be made under.
@@ -70,8 +70,8 @@ public final class ExchangeSettings {
         nameKey = Kind.EXCHANGE.key(name);
         seatKey = seat == null ? Kind.NO_KEY : Kind.SEAT.key(seat);
         nameBytes = name.getBytes(UTF_8);
-        bidEnd = (bidExt == null ? "\"}" : "\",\"ext\":" + bidExt + "}").getBytes(UTF_8);
-        responseEnd = (seat == null ? "]}]}" : "],\"seat\":" + new JsonOutput().quoted(seat) + "}]}").getBytes(UTF_8);
+        seatText = seat == null ? null : Text.of(seat);
+        bidExtText = bidExt == null ? null : Text.of(bidExt);
     }
 
     /** An exchange that follows the specification and needs no seat. */
@@ -132,14 +132,13 @@ public final class ExchangeSettings {
         return nameBytes;
     }
 
-    /** What follows the markup of each bid. */
-    public byte[] bidEnd() {
-        return bidEnd;
+    public @Nullable Text seat() {
+        return seatText;
     }
 
-    /** What follows the last bid. */
-    public byte[] responseEnd() {
-        return responseEnd;
+    /** A JSON object. */
+    public @Nullable Text bidExt() {
+        return bidExtText;
     }
 
     private static void requireObject(String bidExt) {

@@ -1,4 +1,4 @@
-package org.tamberlane.auction.json;
+package org.tamberlane.auction.text;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -68,7 +68,7 @@ public final class Decimals {
     }
 
     /** For a JSON number. */
-    static boolean hasPointOrExponent(Text number) {
+    public static boolean hasPointOrExponent(Text number) {
         for (int i = 0; i < number.length(); i++) {
             if (number.at(i) < '0' || number.at(i) > '9') {
                 return true;
@@ -78,7 +78,7 @@ public final class Decimals {
     }
 
     /** Null unless a JSON number is whole, and as short as an id. */
-    static @Nullable String digitsIfWhole(Text number) {
+    public static @Nullable String digitsIfWhole(Text number) {
         String written = number.toString();
         if (!SHORT_NUMBER.matcher(written).matches()) {
             return null;

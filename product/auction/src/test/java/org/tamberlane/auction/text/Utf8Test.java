@@ -1,4 +1,4 @@
-package org.tamberlane.auction.json;
+package org.tamberlane.auction.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

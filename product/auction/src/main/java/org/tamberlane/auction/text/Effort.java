@@ -1,4 +1,4 @@
-package org.tamberlane.auction.json;
+package org.tamberlane.auction.text;
 
 /**
  * Bounds the work of reading one request, however its lists and fields repeat. A unit is about what one short value

@@ -1,10 +1,9 @@
-package org.tamberlane.auction.request;
+package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.JsonValues;
-import org.tamberlane.auction.json.MalformedRequest;
-import org.tamberlane.auction.json.Text;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.text.Text;
 
 /** Reads the kinds of value that several request objects have. */
 final class CommonValues {
@@ -50,17 +49,5 @@ final class CommonValues {
                 codes.add(KeySet.code(code));
             }
         }
-    }
-
-    /** Reads an id that a response will repeat. */
-    static void readId(JsonValues in, Text id) {
-        Text value = in.text();
-        if (value.length() > Limits.ID_BYTES) {
-            throw new MalformedRequest("an id is longer than " + Limits.ID_BYTES + " bytes");
-        }
-        if (!value.isValidUtf8()) {
-            throw new MalformedRequest("an id is not valid Unicode");
-        }
-        id.copy(value);
     }
 }

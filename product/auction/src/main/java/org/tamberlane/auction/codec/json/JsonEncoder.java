@@ -1,20 +1,21 @@
-package org.tamberlane.auction.response;
+package org.tamberlane.auction.codec.json;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import org.tamberlane.auction.Bid;
-import org.tamberlane.auction.ExchangeSettings;
 import org.tamberlane.auction.Reservation;
+import org.tamberlane.auction.ResponseEncoder;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.Deal;
+import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
 
-/** Writes a bid response. */
-public final class ResponseWriter {
-    /** About the longest notice URL, which holds the longest ids. */
-    static final int URL_BYTES = 1024;
-
+/** Encodes responses in JSON. Belongs to one thread. */
+public final class JsonEncoder implements ResponseEncoder {
     private static final byte[] START = ascii("{\"id\":");
     private static final byte[] FIRST_BID_ID = ascii(",\"cur\":\"USD\",\"seatbid\":[{\"bid\":[{\"id\":\"");
     private static final byte[] NEXT_BID_ID = ascii(",{\"id\":\"");
@@ -27,28 +28,31 @@ public final class ResponseWriter {
     private static final byte[] WIN_URL = ascii(",\"burl\":\"");
     private static final byte[] LOSS_URL = ascii("\",\"lurl\":\"");
 
-    /** Exchanges may retry a notice for a minute, and it should still arrive within the win window. */
-    private static final int RETRY_SECONDS = 60;
+    private final JsonOutput out = new JsonOutput();
 
-    private ResponseWriter() {}
-
-    /** Appends the response with the first {@code count} bids, which are at least one. */
-    public static void write(Bid[] bids, int count, ExchangeSettings exchange, int winWindowSeconds, JsonOutput out) {
-        int expirySeconds = Math.max(winWindowSeconds - RETRY_SECONDS, Math.ceilDiv(winWindowSeconds, 2));
+    @Override
+    public Output<?> encode(Bid[] bids, int count, ExchangeSettings exchange) {
+        out.clear();
         out.raw(START).quoted(bids[0].requestId());
         for (int i = 0; i < count; i++) {
-            write(bids[i], exchange, expirySeconds, out.raw(i == 0 ? FIRST_BID_ID : NEXT_BID_ID));
+            out.raw(i == 0 ? FIRST_BID_ID : NEXT_BID_ID);
+            write(bids[i], exchange);
         }
-        out.raw(exchange.responseEnd());
+        out.raw(']');
+        Text seat = exchange.seat();
+        if (seat != null) {
+            out.raw(",\"seat\":").quoted(seat);
+        }
+        return out.raw('}').raw(']').raw('}');
     }
 
-    private static void write(Bid bid, ExchangeSettings exchange, int expirySeconds, JsonOutput out) {
+    private void write(Bid bid, ExchangeSettings exchange) {
         Reservation reservation = bid.reservation();
         Fit fit = bid.fit;
         reservation.writeBidId(out);
         out.raw(IMP_ID).quoted(bid.impId());
         out.raw(PRICE).nanoUsdAsDecimal(fit.cpmNanoUsd);
-        out.raw(EXPIRY).number(Math.max(expirySeconds, bid.billingDelaySeconds()));
+        out.raw(EXPIRY).number(bid.expirySeconds());
         if (fit.width != 0) {
             out.raw(WIDTH).number(fit.width).raw(HEIGHT).number(fit.height);
         }
@@ -62,8 +66,13 @@ public final class ResponseWriter {
         if (exchange.finalLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }
-        AdTexts.fill(bid, url, out);
-        out.raw(exchange.bidEnd());
+        AdTexts.fill(bid.page(), bid.row(), fit, bid.imp().nativeSlot, url, out);
+        out.raw('"');
+        Text ext = exchange.bidExt();
+        if (ext != null) {
+            out.raw(",\"ext\":").raw(ext.bytes(), ext.offset(), ext.length());
+        }
+        out.raw('}');
     }
 
     private static byte[] ascii(String text) {

@@ -1,4 +1,4 @@
-package org.tamberlane.auction.json;
+package org.tamberlane.auction.text;
 
 /** Single characters as words of UTF-8, the first byte lowest. The JDK's coders would make garbage of each. */
 public final class Utf8 {

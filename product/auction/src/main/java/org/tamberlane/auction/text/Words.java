@@ -1,4 +1,4 @@
-package org.tamberlane.auction.json;
+package org.tamberlane.auction.text;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -18,7 +18,7 @@ public final class Words {
         return (long) LONGS.get(bytes, at);
     }
 
-    static void put(byte[] bytes, int at, long word) {
+    public static void put(byte[] bytes, int at, long word) {
         LONGS.set(bytes, at, word);
     }
 
@@ -39,7 +39,7 @@ public final class Words {
     }
 
     /** The number that its first {@code count} bytes spell, which are from one to eight ASCII digits. */
-    static long decimal(long word, int count) {
+    public static long decimal(long word, int count) {
         long digits = (word & 0x0f * EACH_BYTE) << (Long.SIZE - Byte.SIZE * count);
         long pairs = (digits * (10 << 8 | 1)) >>> 8 & 0x00FF00FF00FF00FFL;
         long fours = (pairs * (100 << 16 | 1)) >>> 16 & 0x0000FFFF0000FFFFL;
@@ -47,7 +47,7 @@ public final class Words {
     }
 
     /** How many of its first bytes are ASCII digits. */
-    static int leadingDigits(long word) {
+    public static int leadingDigits(long word) {
         long values = word ^ '0' * EACH_BYTE;
         return Long.numberOfTrailingZeros((values + (0x80 - 10) * EACH_BYTE | values) & HIGH_BITS) >>> 3;
     }

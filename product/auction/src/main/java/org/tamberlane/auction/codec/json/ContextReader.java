@@ -1,0 +1,142 @@
+package org.tamberlane.auction.codec.json;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.Apps;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.Context;
+import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.request.Place;
+import org.tamberlane.auction.request.Segments;
+
+/** Reads the device and the user, and the names of the site or app. */
+final class ContextReader {
+    private ContextReader() {}
+
+    static void read(int object, JsonValues in, Context context) {
+        boolean outer = in.beginPart();
+        switch (object) {
+            case Field.DEVICE -> readDevice(in, context);
+            case Field.USER -> readUser(in, context);
+            case Field.REGS -> PrivacyReader.readRegs(in, context.privacy);
+            default -> readProperty(in, context, object == Field.APP);
+        }
+        in.endPart(outer);
+    }
+
+    private static void readProperty(JsonValues in, Context context, boolean isApp) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.DOMAIN || field == Field.PAGE) {
+                in.effort.spend(Limits.PAGE_EFFORT);
+            }
+            if (field == Field.DOMAIN && !isApp) {
+                context.siteDomain = CommonValues.readKey(in, Kind.PROPERTY);
+            } else if (field == Field.BUNDLE && isApp) {
+                context.appBundle = Apps.key(CommonValues.readApp(in));
+            } else {
+                QuantityReader.read(field, in, context.quantity);
+            }
+        }
+    }
+
+    private static void readDevice(JsonValues in, Context context) {
+        if (in.atMisshapenObject()) {
+            context.devicePlace.obscure();
+            context.privacy.forbid();
+        }
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.GEO -> readPlace(in, context.devicePlace);
+                case Field.OS -> context.operatingSystem = CommonValues.readKey(in, Kind.OPERATING_SYSTEM);
+                case Field.DEVICETYPE -> context.deviceType = in.integer(0);
+                case Field.DNT, Field.LMT -> context.privacy.forbidIf(in.flag());
+                case Field.EXT -> readDeviceExt(in, context);
+                default -> in.skip();
+            }
+        }
+    }
+
+    private static void readDeviceExt(JsonValues in, Context context) {
+        context.privacy.forbidIf(in.atMisshapenObject());
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.ATTS) {
+                PrivacyReader.readTrackingStatus(in, context.privacy);
+            } else {
+                QuantityReader.read(field, in, context.quantity);
+            }
+        }
+    }
+
+    private static void readUser(JsonValues in, Context context) {
+        if (in.atMisshapenObject()) {
+            context.homePlace.obscure();
+            context.privacy.forbid();
+        }
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.GEO -> readPlace(in, context.homePlace);
+                case Field.DATA -> readSegments(in, context.segments);
+                case Field.CONSENT -> PrivacyReader.readConsent(in, context.privacy);
+                case Field.EXT -> PrivacyReader.readUserExt(in, context.privacy);
+                default -> in.skip();
+            }
+        }
+    }
+
+    private static void readPlace(JsonValues in, Place place) {
+        if (in.atMisshapenObject()) {
+            place.obscure();
+        }
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.COUNTRY -> {
+                    boolean scalar = in.atScalar();
+                    place.country = CommonValues.readKey(in, Kind.COUNTRY);
+                    if (!scalar) {
+                        place.obscure();
+                    }
+                }
+                case Field.CITY -> place.city = CommonValues.readKey(in, Kind.CITY);
+                case Field.REGION -> place.setRegion(in.text());
+                default -> in.skip();
+            }
+        }
+    }
+
+    private static void readSegments(JsonValues in, Segments segments) {
+        boolean outer = in.beginPart();
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            readProvider(in, segments);
+        }
+        segments.complete &= in.endPart(outer);
+    }
+
+    private static void readProvider(JsonValues in, Segments segments) {
+        long providerId = Kind.NO_KEY;
+        long name = Kind.NO_KEY;
+        segments.startProvider();
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.ID -> providerId = CommonValues.readKey(in, Kind.PROVIDER);
+                case Field.NAME -> name = CommonValues.readKey(in, Kind.PROVIDER);
+                case Field.SEGMENT -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        readSegment(in, segments);
+                    }
+                }
+                default -> in.skip();
+            }
+        }
+        segments.endProvider(providerId, name);
+    }
+
+    private static void readSegment(JsonValues in, Segments segments) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.ID) {
+                segments.add(CommonValues.readKey(in, Kind.SEGMENT));
+            } else {
+                in.skip();
+            }
+        }
+    }
+}

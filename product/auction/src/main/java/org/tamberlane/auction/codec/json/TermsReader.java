@@ -1,0 +1,81 @@
+package org.tamberlane.auction.codec.json;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.Deal;
+import org.tamberlane.auction.request.Floor;
+import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.request.Marketplace;
+
+/** Reads the terms of a sale: floors and deals. */
+final class TermsReader {
+    private static final int NANO_DECIMALS = 9;
+
+    private TermsReader() {}
+
+    /** Reads a field that may state a floor, and skips any other. */
+    static void readFloor(int field, JsonValues in, Floor floor) {
+        switch (field) {
+            case Field.BIDFLOOR ->
+                floor.flatCpmNanoUsd = Math.max(floor.flatCpmNanoUsd, in.decimal(NANO_DECIMALS, Floor.UNSTATED));
+            case Field.BIDFLOORCUR -> floor.addCurrency(in.text());
+            case Field.MINCPMPERSEC -> floor.cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
+            case Field.DURFLOORS -> {
+                for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                    readRange(in, floor.ranges.add());
+                }
+            }
+            default -> in.skip();
+        }
+    }
+
+    private static void readRange(JsonValues in, Floor.Range range) {
+        range.clear();
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.MINDUR -> range.minSeconds = in.minimum();
+                case Field.MAXDUR -> range.maxSeconds = in.maximum();
+                case Field.BIDFLOOR -> range.cpmNanoUsd = in.decimal(NANO_DECIMALS, Floor.UNSTATED);
+                default -> in.skip();
+            }
+        }
+    }
+
+    static void readMarketplace(JsonValues in, Marketplace marketplace) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.PRIVATE_AUCTION -> {
+                    marketplace.stated = true;
+                    marketplace.dealsOnly = in.flag();
+                }
+                case Field.DEALS -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        marketplace.stated = true;
+                        if (!readDeal(in, marketplace.deals.add())) {
+                            marketplace.deals.removeLast();
+                        }
+                    }
+                }
+                default -> in.skip();
+            }
+        }
+    }
+
+    /** Whether it has an id and all its terms could be read. */
+    private static boolean readDeal(JsonValues in, Deal deal) {
+        deal.clear();
+        boolean outer = in.beginPart();
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            switch (field) {
+                case Field.ID -> Limits.copyId(in.text(), deal.id);
+                case Field.AT -> deal.auctionType = in.integer(0);
+                case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, deal.allowedSeats);
+                case Field.WADOMAIN -> CommonValues.readKeys(in, Kind.PROPERTY, deal.allowedAdvertisers);
+                default -> readFloor(field, in, deal.floor);
+            }
+        }
+        boolean hasId = deal.finish(in.effort);
+        return in.endPart(outer) && hasId;
+    }
+}
