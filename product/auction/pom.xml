@@ -35,12 +35,6 @@
       <version>3.2.4</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.tamberlane</groupId>
-      <artifactId>tamberlane-known-issues</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <properties>

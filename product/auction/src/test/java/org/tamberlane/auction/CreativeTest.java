@@ -122,12 +122,12 @@ class CreativeTest {
     }
 
     @Test
-    void anAddressThatAScriptBuildsStillBidsOnASecurePage() {
-        Market market =
-                Market.withCreative(BANNER.replace("<img src=x>", "<script>i.src=`ht`+`tp://a.example/a`</script>"));
-        assertThat(market.bids(BANNER_IMP, "")).isTrue();
-        expectToFail(
-                () -> assertThat(market.bids(BANNER_IMP + ",'secure':1", "")).isFalse());
+    void whatAScriptBuildsIsJudgedByTheCreativesOwnWord() {
+        String banner = BANNER.replace("<img src=x>", "<script>i.src=`ht`+`tp://a.example/a`</script>");
+        Market insecure = Market.withCreative(banner + ",'secure':false");
+        assertThat(insecure.bids(BANNER_IMP, "")).isTrue();
+        assertThat(insecure.bids(BANNER_IMP + ",'secure':1", "")).isFalse();
+        assertThat(Market.withCreative(banner).bids(BANNER_IMP + ",'secure':1", "")).isTrue();
     }
 
     @Test
