@@ -142,6 +142,11 @@ public final class Bid {
         return imp().billingDelaySeconds(opportunity.wallMillis);
     }
 
+    /** When it is made. */
+    public long wallMillis() {
+        return opportunity.wallMillis;
+    }
+
     /** Its {@code exp}. */
     public int expirySeconds() {
         int usual = Math.max(winWindowSeconds - RETRY_SECONDS, Math.ceilDiv(winWindowSeconds, 2));

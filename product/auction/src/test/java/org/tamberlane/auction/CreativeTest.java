@@ -5,7 +5,6 @@ import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 import static org.tamberlane.auction.Market.NATIVE;
 import static org.tamberlane.auction.Market.VIDEO;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -127,7 +126,8 @@ class CreativeTest {
         Market insecure = Market.withCreative(banner + ",'secure':false");
         assertThat(insecure.bids(BANNER_IMP, "")).isTrue();
         assertThat(insecure.bids(BANNER_IMP + ",'secure':1", "")).isFalse();
-        assertThat(Market.withCreative(banner).bids(BANNER_IMP + ",'secure':1", "")).isTrue();
+        assertThat(Market.withCreative(banner).bids(BANNER_IMP + ",'secure':1", ""))
+                .isTrue();
     }
 
     @Test

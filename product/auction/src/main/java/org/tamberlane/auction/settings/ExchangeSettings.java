@@ -1,7 +1,5 @@
 package org.tamberlane.auction.settings;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,7 +29,7 @@ public final class ExchangeSettings {
     // Worked out once, as every request or bid needs them.
     private final long nameKey;
     private final long seatKey;
-    private final byte[] nameBytes;
+    private final Text nameText;
     private final @Nullable Text seatText;
     private final @Nullable Text bidExtText;
 
@@ -69,7 +67,7 @@ public final class ExchangeSettings {
         this.ownCodes = ownCodes;
         nameKey = Kind.EXCHANGE.key(name);
         seatKey = seat == null ? Kind.NO_KEY : Kind.SEAT.key(seat);
-        nameBytes = name.getBytes(UTF_8);
+        nameText = Text.of(name);
         seatText = seat == null ? null : Text.of(seat);
         bidExtText = bidExt == null ? null : Text.of(bidExt);
     }
@@ -127,9 +125,9 @@ public final class ExchangeSettings {
         return seatKey;
     }
 
-    /** In UTF-8. Not to be changed, nor are the two below. */
-    public byte[] nameBytes() {
-        return nameBytes;
+    /** Not to be changed, nor are the two below. */
+    public Text nameText() {
+        return nameText;
     }
 
     public @Nullable Text seat() {

@@ -11,8 +11,8 @@ import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
-import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.http.Responder;
@@ -88,7 +88,7 @@ public final class BidEndpoint {
             return;
         }
         long wallMillis = System.currentTimeMillis();
-        switch (reservations.open(exchange, urls, deadlineNanos, nowNanos, wallMillis)) {
+        switch (reservations.open(exchange, urls, deadlineNanos, nowNanos)) {
             case NO_PERMIT -> decline(Decline.NO_PERMIT, responder, meters);
             case WINS_BEHIND -> decline(Decline.WINS_BEHIND, responder, meters);
             case NO_NOTICES -> decline(Decline.NO_NOTICES, responder, meters);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.tamberlane.escrow.message.Bid.idPrefix;
 
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Bid;
@@ -12,29 +11,19 @@ import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.auction.text.Text;
-import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
-import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.status.MatchCounts;
 
 /**
- * The money behind one thread's response. Between {@link #open} and {@link #take} it reserves for each bid, under one
- * permit a shard, and signs the bid's notice URLs.
+ * The money behind one thread's response. Between {@link #open} and {@link #take} it reserves for each bid, under the
+ * permits that the {@link Admission} fixed, and signs the bid's notice URLs.
  */
 final class Reservations implements Buyer {
-    enum Standing {
-        PERMITTED,
-        NO_PERMIT,
-        STOPPED,
-        WINS_BEHIND,
-        NO_NOTICES
-    }
-
     /**
      * The money behind one bid, and behind the earlier ones of its response. A test bid's goes back once it is sent. The
      * object is reused once it is settled.
@@ -58,33 +47,23 @@ final class Reservations implements Buyer {
 
         @Override
         public void writeWinUrl(Bid bid, Output<?> out) {
-            describe(bid, this);
-            Objects.requireNonNull(urls)
-                    .writeWin(token, Objects.requireNonNull(exchange).auction().price(), out);
+            Exchange seller = Objects.requireNonNull(exchange);
+            Token token = tokens.fill(
+                    bid, Objects.requireNonNull(permit), row, number, seller, Objects.requireNonNull(ofSource));
+            Objects.requireNonNull(urls).writeWin(token, seller.auction().price(), out);
         }
 
         @Override
         public void writeLossUrl(Bid bid, Output<?> out) {
-            Objects.requireNonNull(urls).writeLoss(token, out);
+            Objects.requireNonNull(urls).writeLoss(tokens.last(), out);
         }
     }
 
-    /** This thread's view of one shard. */
+    /** The ids of this thread's bids in one shard. */
     private static final class Shard {
-        final Wallet wallet;
-        Permit permit;
-
-        /** Whether the present request may bid under the permit. */
-        boolean usable;
-
         byte[] idPrefix = {};
         long idPrefixLease = -1;
         long nextNumber;
-
-        Shard(Wallet wallet) {
-            this.wallet = wallet;
-            permit = wallet.permit();
-        }
     }
 
     /** The most that one request's auctions may hold up the others on its thread. */
@@ -96,67 +75,37 @@ final class Reservations implements Buyer {
     private final int thread;
     private final Shard[] shards;
     private final IntFunction<FundingState> latestFunding;
-    private final Token token = new Token();
+    private final Admission admission;
+    private final BidTokens tokens;
     private @Nullable Held held;
     private @Nullable Held spare;
     private @Nullable Exchange exchange;
     private @Nullable Source source;
     private @Nullable NoticeUrls urls;
     private long nowNanos;
-    private long wallMillis;
     private long sendByNanos;
-    private long winWindowMillis;
 
     Reservations(BidderParts parts, int thread) {
         this.parts = parts;
         funded = parts.campaigns().funded();
         this.thread = thread;
-        shards = parts.wallets().stream().map(Shard::new).toArray(Shard[]::new);
-        latestFunding = slot -> shards[slot % shards.length].wallet.permit().fundingState(slot / shards.length);
+        shards = parts.wallets().stream().map(_ -> new Shard()).toArray(Shard[]::new);
+        latestFunding =
+                slot -> parts.wallets().get(slot % shards.length).permit().fundingState(slot / shards.length);
+        admission = new Admission(parts.region(), parts.wallets());
+        tokens = new BidTokens(thread, shards.length);
     }
 
     @SuppressWarnings("ReferenceEquality")
-    Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos, long wallMillis) {
+    Admission.Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos) {
         if (this.exchange != exchange || this.urls != urls) { // Storing a reference costs a collector's barrier.
             this.exchange = exchange;
             this.urls = urls;
             source = parts.sources().of(exchange.name());
         }
-        if (Objects.requireNonNull(source).bidShare() < 1
-                && exchange.expectsNotices()
-                && ThreadLocalRandom.current().nextDouble() >= source.bidShare()) {
-            return Standing.NO_NOTICES;
-        }
         this.nowNanos = nowNanos;
-        this.wallMillis = wallMillis;
         sendByNanos = deadlineNanos;
-        winWindowMillis = Long.MAX_VALUE;
-        boolean anyUsable = false;
-        boolean anyStopped = false;
-        boolean anyBehind = false;
-        for (Shard shard : shards) {
-            Wallet wallet = shard.wallet;
-            Permit permit = wallet.permit();
-            if (shard.permit != permit) {
-                shard.permit = permit;
-            }
-            boolean stopped = permit.stops().stops(parts.region(), exchange.name());
-            boolean usable = !stopped && permit.isValid(nowNanos);
-            if (usable && wallet.bidShare() < 1 && ThreadLocalRandom.current().nextDouble() >= wallet.bidShare()) {
-                usable = false;
-                anyBehind = true;
-            }
-            shard.usable = usable;
-            if (usable) {
-                winWindowMillis = Math.min(winWindowMillis, permit.winWindowMillis());
-            }
-            anyUsable |= usable;
-            anyStopped |= stopped;
-        }
-        if (anyUsable) {
-            return Standing.PERMITTED;
-        }
-        return anyBehind ? Standing.WINS_BEHIND : anyStopped ? Standing.STOPPED : Standing.NO_PERMIT;
+        return admission.admit(exchange, Objects.requireNonNull(source), nowNanos);
     }
 
     /** The request's deadline, or the end of a permit that was used if that comes first. */
@@ -190,10 +139,9 @@ final class Reservations implements Buyer {
         }
     }
 
-    /** The shortest of the permits', which differ only while a change reaches the shards. */
     @Override
     public int winWindowSeconds() {
-        return (int) (winWindowMillis / 1_000);
+        return (int) (admission.winWindowMillis() / 1_000);
     }
 
     @Override
@@ -210,7 +158,7 @@ final class Reservations implements Buyer {
     public long fetch(int slot) {
         int campaign = slot / shards.length;
         int shard = slot - campaign * shards.length;
-        return shards[shard].permit.fetch(campaign) + parts.matches().bids(shard, campaign);
+        return admission.permit(shard).fetch(campaign) + parts.matches().bids(shard, campaign);
     }
 
     @Override
@@ -219,10 +167,10 @@ final class Reservations implements Buyer {
         int campaign = slot / shards.length;
         int shardNumber = slot - campaign * shards.length;
         Shard shard = shards[shardNumber];
-        if (!shard.usable || parts.campaigns().prices().isOverdue(slot, nowNanos)) {
+        if (!admission.mayBid(shardNumber) || parts.campaigns().prices().isOverdue(slot, nowNanos)) {
             return null;
         }
-        Permit permit = shard.permit;
+        Permit permit = admission.permit(shardNumber);
         int row = permit.reserve(campaign, bid.revision(), bid.costNanoUsd());
         if (row == Permit.REFUSED) {
             noteRefusal(slot, campaign, bid.revision(), permit);
@@ -261,35 +209,6 @@ final class Reservations implements Buyer {
             misses.spend(nowNanos);
         }
         funded.recheck(slot, latestFunding);
-    }
-
-    private void describe(Bid bid, Held money) {
-        Permit permit = shards[money.shard].permit;
-
-        token.shard = money.shard;
-        token.campaign = money.slot / shards.length;
-        token.generation = permit.generation(money.row);
-        token.day = permit.day(money.row, wallMillis);
-        token.lease = permit.lease();
-        token.thread = thread;
-        token.number = money.number;
-        token.stampMillis = permit.stampMillis();
-        token.reservedNanoUsd = money.test ? 0 : money.nanoUsd;
-        token.quantityMillionths = bid.multiplierMillionths();
-        token.timeMillis = wallMillis;
-        byte[] name = Objects.requireNonNull(exchange).auction().nameBytes();
-        token.exchange.set(name, 0, name.length);
-        Output<?> creative = bid.creativeId();
-        token.creative.set(creative.bytes(), 0, creative.length());
-        set(token.requestId, bid.requestId());
-        set(token.impId, bid.impId());
-        token.epoch = permit.epoch();
-        token.source = Objects.requireNonNull(source).id();
-        token.leastCpmNanoUsd = bid.leastCpmNanoUsd();
-    }
-
-    private static void set(Token.Span span, Text text) {
-        span.set(text.bytes(), text.offset(), text.length());
     }
 
     @Override

@@ -11,8 +11,8 @@ import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.tamberlane.bidder.notice.NoticeUrls;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */

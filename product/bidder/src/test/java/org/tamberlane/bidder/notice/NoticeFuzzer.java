@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
 import java.util.List;
-import org.tamberlane.bidder.route.Target;
+import org.tamberlane.bidder.url.NoticeUrls;
+import org.tamberlane.bidder.url.Target;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.token.Token;

@@ -32,6 +32,10 @@ public class NoticeFields {
     static final int SOURCE = 17;
     static final int NUMBERS = 18;
 
+    // These are packed in ways of their own.
+    static final int CAMPAIGN = NUMBERS;
+    static final int RESERVED = NUMBERS + 1;
+
     static final Notice.Kind[] KINDS = Notice.Kind.values();
 
     private static final int MOST_EXCHANGES = 32;
@@ -124,10 +128,38 @@ public class NoticeFields {
         numbers[KIND] = kind.ordinal();
         costNanoUsd = newCostNanoUsd;
         numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
-        numbers[BID_TIME] = bidTimeMillis - (isLoss() ? 0 : stampMillis());
+        set(BidField.TIME, bidTimeMillis);
         numbers[NOTICE_TIME] = timeMillis;
         numbers[HAS_TEXTS] = textBytes() == 0 ? 0 : 1;
         return this;
+    }
+
+    public final long get(BidField field) {
+        return switch (field.place) {
+            case CAMPAIGN -> campaign;
+            case RESERVED -> reservedNanoUsd;
+            case BID_TIME -> bidTimeMillis();
+            default -> numbers[field.place];
+        };
+    }
+
+    public final void set(BidField field, long value) {
+        switch (field.place) {
+            case CAMPAIGN -> campaign = (int) value;
+            case RESERVED -> reservedNanoUsd = value;
+            case BID_TIME -> numbers[BID_TIME] = value - (isLoss() ? 0 : stampMillis());
+            default -> numbers[field.place] = value;
+        }
+    }
+
+    public final TextRange text(BidField field) {
+        return switch (field) {
+            case EXCHANGE -> exchange;
+            case CREATIVE -> creative;
+            case REQUEST_ID -> requestId;
+            case IMP_ID -> impId;
+            default -> throw new IllegalArgumentException(field + " is a number");
+        };
     }
 
     public final NoticeFields setCustody(Custody custody) {

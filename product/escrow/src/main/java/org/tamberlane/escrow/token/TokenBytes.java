@@ -4,8 +4,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.TextRange;
 
 /**
  * A {@link Token}'s bytes, in the numbers, texts and records of the wire. Its buffer has room for any token and a word
@@ -15,6 +16,7 @@ final class TokenBytes {
     /** Far more than the longest ids make. */
     static final int MOST_BYTES = 1 << 11;
 
+    private static final BidField[] FIELDS = BidField.values();
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
     private static final int BITS_IN_WORD = 7 * Long.BYTES;
@@ -26,12 +28,10 @@ final class TokenBytes {
 
     /** Writes the bid as a record, and then its least price. Returns where they end. */
     int write(Token token, int start) {
-        int at = put(token.shard, start + 1);
-        at = put(token.day, put(token.generation, put(token.campaign, at)));
-        at = put(token.stampMillis, put(token.number, put(token.thread, put(token.lease, at))));
-        at = put(token.timeMillis, put(token.quantityMillionths, put(token.reservedNanoUsd, at)));
-        at = put(token.impId, put(token.requestId, put(token.creative, put(token.exchange, at))));
-        at = put(token.source, put(token.epoch, at));
+        int at = start + 1;
+        for (BidField field : FIELDS) {
+            at = field.isText() ? put(token.text(field), at) : put(token.get(field), at);
+        }
         int length = at - start - 1;
         if (length < 0x80) {
             bytes[start] = (byte) length;
@@ -46,25 +46,18 @@ final class TokenBytes {
 
     /** Reads what {@link #write} of any version wrote, from the position on. It trusts the bytes, since they are signed. */
     void read(Token token, int format, int end) {
-        int recordEnd = format >= Format.RECORDS ? (int) number() + position : 0;
-        token.shard = (int) number();
-        token.campaign = (int) number();
-        token.generation = (int) number();
-        token.day = (int) number();
-        token.lease = number();
-        token.thread = (int) number();
-        token.number = number();
-        token.stampMillis = number();
-        token.reservedNanoUsd = number();
-        token.quantityMillionths = number();
-        token.timeMillis = number();
-        text(token.exchange);
-        text(token.creative);
-        text(token.requestId);
-        text(token.impId);
-        token.epoch = position < recordEnd ? number() : Bid.UNTAGGED;
-        token.source = position < recordEnd ? (int) number() : Bid.NO_SOURCE;
-        position = Math.max(position, recordEnd);
+        int recordEnd = format >= Format.RECORDS ? (int) number() + position : end;
+        for (BidField field : FIELDS) {
+            long number = position < recordEnd && (format >= Format.RECORDS || field.compareTo(BidField.EPOCH) < 0)
+                    ? number()
+                    : 0;
+            if (field.isText()) {
+                position = token.text(field).set(bytes, position, position + (int) number).to;
+            } else {
+                token.set(field, number);
+            }
+        }
+        position = format >= Format.RECORDS ? recordEnd : position;
         token.leastCpmNanoUsd = position < end ? number() : 0;
     }
 
@@ -79,10 +72,10 @@ final class TokenBytes {
         return at + 1 + lastShift / Byte.SIZE;
     }
 
-    int put(Token.Span text, int at) {
-        int from = put(text.length, at);
-        System.arraycopy(text.bytes, text.from, bytes, from, text.length);
-        return from + text.length;
+    int put(TextRange text, int at) {
+        int from = put(text.length(), at);
+        System.arraycopy(text.bytes, text.from, bytes, from, text.length());
+        return from + text.length();
     }
 
     long number() {
@@ -95,11 +88,5 @@ final class TokenBytes {
         }
         position += 1 + Long.numberOfTrailingZeros(ends) / Byte.SIZE;
         return Long.compress(word & (ends ^ (ends - 1)), LOW_BITS);
-    }
-
-    private void text(Token.Span text) {
-        int length = (int) number();
-        text.set(bytes, position, length);
-        position += length;
     }
 }

@@ -1,7 +1,5 @@
 package org.tamberlane.escrow.token;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
@@ -9,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NewerFormatException;
+import org.tamberlane.escrow.wire.TextRange;
 
 /**
  * Signs and verifies the tokens in notice URLs, without garbage. Each thread needs its own.
@@ -21,7 +20,7 @@ public final class Tokens {
         LOSS
     }
 
-    private record Key(Token.Span id, Hmac hmac) {}
+    private record Key(TextRange id, Hmac hmac) {}
 
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
@@ -87,14 +86,19 @@ public final class Tokens {
         return verified;
     }
 
+    /** The one object that {@link #verify} fills. */
+    public Token lastVerified() {
+        return verified;
+    }
+
     private @Nullable Key readKey(int end) {
         long length = plain.number();
         int from = plain.position;
         for (Key key : keys) {
-            int to = from + key.id.length;
-            if (length == key.id.length
+            int to = from + key.id.length();
+            if (length == key.id.length()
                     && to < end
-                    && Arrays.equals(key.id.bytes, 0, key.id.length, plain.bytes, from, to)) {
+                    && Arrays.equals(key.id.bytes, 0, key.id.length(), plain.bytes, from, to)) {
                 plain.position = to;
                 return key;
             }
@@ -130,9 +134,6 @@ public final class Tokens {
     }
 
     private static Key key(String id, byte[] secret) {
-        var span = new Token.Span();
-        byte[] utf8 = id.getBytes(UTF_8);
-        span.set(utf8, 0, utf8.length);
-        return new Key(span, new Hmac(secret));
+        return new Key(new TextRange().set(id), new Hmac(secret));
     }
 }

@@ -132,7 +132,7 @@ class TokensTest {
         long numbers = 0;
         for (int i = 0; i < rounds; i++) {
             tokens.sign(WIN, token);
-            numbers += tokens.verify(WIN, text, 0, text.length).number;
+            numbers += tokens.verify(WIN, text, 0, text.length).number();
         }
 
         assertThat((threads.getCurrentThreadAllocatedBytes() - before) / rounds).isLessThan(8);

@@ -1,4 +1,4 @@
-package org.tamberlane.bidder.route;
+package org.tamberlane.bidder.url;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

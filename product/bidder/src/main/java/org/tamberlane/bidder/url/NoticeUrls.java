@@ -1,4 +1,4 @@
-package org.tamberlane.bidder.notice;
+package org.tamberlane.bidder.url;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.tamberlane.auction.Bid.BEYOND_ANY_BUDGET;
@@ -12,7 +12,6 @@ import org.tamberlane.auction.notice.NoticeMultiplier;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.bidder.route.Target;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.escrow.message.Notice;
@@ -22,7 +21,6 @@ import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
 import org.tamberlane.escrow.wire.NewerFormatException;
-import org.tamberlane.escrow.wire.TextRange;
 
 /**
  * Writes and reads notice URLs, for one thread: {@code /win/TOKEN?price=MACRO} and {@code /loss/TOKEN?reason=MACRO}.
@@ -38,7 +36,6 @@ public final class NoticeUrls {
 
     private final Settings settings;
     private final Tokens tokens;
-    private final NoticeFields notice = new NoticeFields();
     private final byte[] winStart;
     private final byte[] lossStart;
 
@@ -51,7 +48,7 @@ public final class NoticeUrls {
 
     public void writeWin(Token token, PriceFormat price, Output<?> out) {
         out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(price.macro());
-        if (token.quantityMillionths != Imp.ONE_IN_MILLIONTHS) {
+        if (token.quantityMillionths() != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
         }
         if (price.verificationMacro() != null) {
@@ -81,43 +78,28 @@ public final class NoticeUrls {
         int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");
         int to = target.valueTo(from);
         // A test bid reserves nothing.
-        if (token.reservedNanoUsd == 0
+        if (token.reservedNanoUsd() == 0
                 || (purpose == Purpose.LOSS && !LossReason.meansLost(target.bytes(), from, to))) {
             return NoticeOutcome.NOT_BILLABLE;
         }
-        takeBid(token);
         if (purpose == Purpose.LOSS) {
-            notice.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.timeMillis, wallMillis);
+            token.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.bidTimeMillis(), wallMillis);
             return null;
         }
         return readWin(token, target, from, to, wallMillis);
     }
 
     public NoticeFields notice() {
-        return notice;
-    }
-
-    private void takeBid(Token token) {
-        notice.setAccount(token.shard, token.campaign, token.generation, token.day, token.epoch)
-                .setBid(token.lease, token.thread, token.number, token.stampMillis, token.source)
-                .setAmounts(token.reservedNanoUsd, token.quantityMillionths);
-        copy(token.exchange, notice.exchangeText());
-        copy(token.creative, notice.creativeText());
-        copy(token.requestId, notice.requestIdText());
-        copy(token.impId, notice.impIdText());
-    }
-
-    private static void copy(Token.Span text, TextRange into) {
-        into.set(text.bytes, text.from, text.from + text.length);
+        return tokens.lastVerified();
     }
 
     private @Nullable NoticeOutcome readWin(Token token, Target target, int priceFrom, int priceTo, long wallMillis) {
         byte[] terms = target.bytes();
         int quantityFrom = target.valueFrom("qty");
         long stated = NoticeMultiplier.millionths(terms, quantityFrom, target.valueTo(quantityFrom));
-        long millionths = stated > 0 ? stated : token.quantityMillionths;
+        long millionths = stated > 0 ? stated : token.quantityMillionths();
         // An exchange that has left the fleet file takes its price unit with it.
-        Exchange exchange = settings.exchangesByName().get(notice.exchange());
+        Exchange exchange = settings.exchangesByName().get(token.exchange());
         long cpmNanoUsd = PriceFormat.UNREADABLE;
         if (exchange != null) {
             PriceFormat price = exchange.auction().price();
@@ -128,25 +110,25 @@ public final class NoticeUrls {
             }
         }
         if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
-            notice.setOutcome(
-                    Notice.Kind.UNPRICED_WIN, costAtBidNanoUsd(millionths, token), token.timeMillis, wallMillis);
+            token.setOutcome(
+                    Notice.Kind.UNPRICED_WIN, costAtBidNanoUsd(millionths, token), token.bidTimeMillis(), wallMillis);
         } else {
             // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
-            boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths == Imp.ONE_IN_MILLIONTHS);
+            boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
             Notice.Kind kind = isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
-            notice.setOutcome(kind, costNanoUsd(cpmNanoUsd, millionths), token.timeMillis, wallMillis);
+            token.setOutcome(kind, costNanoUsd(cpmNanoUsd, millionths), token.bidTimeMillis(), wallMillis);
         }
         return null;
     }
 
     /** What the impressions won cost at the price bid. */
     private static long costAtBidNanoUsd(long millionths, Token token) {
-        if (millionths == token.quantityMillionths) {
-            return token.reservedNanoUsd;
+        if (millionths == token.quantityMillionths()) {
+            return token.reservedNanoUsd();
         }
-        return BigDecimal.valueOf(token.reservedNanoUsd)
+        return BigDecimal.valueOf(token.reservedNanoUsd())
                 .multiply(BigDecimal.valueOf(millionths))
-                .divide(BigDecimal.valueOf(token.quantityMillionths), 0, RoundingMode.CEILING)
+                .divide(BigDecimal.valueOf(token.quantityMillionths()), 0, RoundingMode.CEILING)
                 .min(BEYOND_ANY_BUDGET)
                 .longValueExact();
     }

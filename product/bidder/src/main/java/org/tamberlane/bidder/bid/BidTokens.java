@@ -1,0 +1,53 @@
+package org.tamberlane.bidder.bid;
+
+import org.tamberlane.auction.Bid;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.escrow.bidder.Source;
+import org.tamberlane.escrow.message.BidField;
+import org.tamberlane.escrow.token.Token;
+import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.escrow.wire.TextRange;
+
+/** Fills one thread's token with all that is remembered of a bid. */
+final class BidTokens {
+    private final Token token = new Token();
+    private final int thread;
+    private final int shards;
+
+    BidTokens(int thread, int shards) {
+        this.thread = thread;
+        this.shards = shards;
+    }
+
+    /** For a bid whose money lies in a row of the permit. A test bid reserves nothing. */
+    Token fill(Bid bid, Permit permit, int row, long number, Exchange exchange, Source source) {
+        int campaign = bid.slot() / shards;
+        token.setAccount(
+                        bid.slot() - campaign * shards,
+                        campaign,
+                        permit.generation(row),
+                        permit.day(row, bid.wallMillis()),
+                        permit.epoch())
+                .setBid(permit.lease(), thread, number, permit.stampMillis(), source.id())
+                .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
+                .set(BidField.TIME, bid.wallMillis());
+        Output<?> creative = bid.creativeId();
+        token.creativeText().set(creative.bytes(), 0, creative.length());
+        view(exchange.auction().nameText(), token.exchangeText());
+        view(bid.requestId(), token.requestIdText());
+        view(bid.impId(), token.impIdText());
+        token.leastCpmNanoUsd = bid.leastCpmNanoUsd();
+        return token;
+    }
+
+    /** The one that was last filled. */
+    Token last() {
+        return token;
+    }
+
+    private static void view(Text text, TextRange into) {
+        into.set(text.bytes(), text.offset(), text.offset() + text.length());
+    }
+}

@@ -1,0 +1,43 @@
+package org.tamberlane.escrow.message;
+
+/**
+ * The fields of a {@link Bid}, in the order of its record on the wire and in a token. {@link NoticeFields} holds each, so a
+ * token and a notice are one flat object. A new field goes last, and is 0 or empty in what an earlier version wrote.
+ */
+public enum BidField {
+    SHARD(NoticeFields.SHARD),
+    CAMPAIGN(NoticeFields.CAMPAIGN),
+    GENERATION(NoticeFields.GENERATION),
+    DAY(NoticeFields.DAY),
+    LEASE(NoticeFields.LEASE),
+    THREAD(NoticeFields.THREAD),
+    NUMBER(NoticeFields.NUMBER),
+    STAMP(NoticeFields.STAMP),
+    RESERVED(NoticeFields.RESERVED),
+    QUANTITY(NoticeFields.QUANTITY),
+    /** Held as its distance from the stamp, so it is set after that. */
+    TIME(NoticeFields.BID_TIME),
+    EXCHANGE,
+    CREATIVE,
+    REQUEST_ID,
+    IMP_ID,
+    EPOCH(NoticeFields.EPOCH),
+    SOURCE(NoticeFields.SOURCE);
+
+    private static final int TEXT = -1;
+
+    /** Among a notice's numbers. */
+    final int place;
+
+    BidField(int place) {
+        this.place = place;
+    }
+
+    BidField() {
+        this(TEXT);
+    }
+
+    public boolean isText() {
+        return place == TEXT;
+    }
+}
