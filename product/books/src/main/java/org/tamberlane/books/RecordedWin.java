@@ -1,5 +1,6 @@
 package org.tamberlane.books;
 
+import java.math.BigInteger;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Notice;
@@ -21,6 +22,10 @@ public record RecordedWin(
     public static RecordedWin of(NoticeFields notice, int day, long chargedNanoUsd, Timing timing) {
         long aboveBid = notice.costNanoUsd() - priceNanoUsd(notice);
         return new RecordedWin(day, notice.costNanoUsd(), chargedNanoUsd, aboveBid, timing, notice.kind());
+    }
+
+    public static RecordedWin unverified(int day) {
+        return new RecordedWin(day, 0, 0, 0, Timing.UNVERIFIED, Notice.Kind.WIN);
     }
 
     /** The most that a campaign is charged for a notice. */
@@ -57,7 +62,7 @@ public record RecordedWin(
         return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
     }
 
-    /** The part of its price that was written off, since it came after its window or a final loss. */
+    /** The part of its price that was written off, since it came after its window, a final loss or a restore. */
     public long uncoveredNanoUsd() {
         return priceNanoUsd() - chargedNanoUsd;
     }
@@ -65,6 +70,11 @@ public record RecordedWin(
     /** A win that came in time can be too, if the notice that raised its price did not. */
     public boolean isWrittenOffAsLate() {
         return timing != Timing.AFTER_LOSS && uncoveredNanoUsd() > 0;
+    }
+
+    /** Whether an operator's statement of its day's budget could charge more of it. */
+    public boolean isWrittenOffByRestore() {
+        return timing == Timing.AFTER_RESTORE && uncoveredNanoUsd() > 0;
     }
 
     public RecordedWin chargedInFull() {
@@ -75,11 +85,12 @@ public record RecordedWin(
         long uncovered = uncoveredNanoUsd();
         return new Totals(
                 chargedNanoUsd,
-                aboveBidNanoUsd,
-                timing == Timing.AFTER_LOSS ? uncovered : 0,
-                timing == Timing.AFTER_LOSS ? 0 : uncovered,
-                1,
-                timing == Timing.IN_WINDOW ? 0 : 1);
+                BigInteger.valueOf(aboveBidNanoUsd),
+                BigInteger.valueOf(timing == Timing.AFTER_LOSS ? uncovered : 0),
+                BigInteger.valueOf(timing == Timing.IN_WINDOW || timing == Timing.AFTER_WINDOW ? uncovered : 0),
+                BigInteger.valueOf(timing == Timing.AFTER_RESTORE ? uncovered : 0),
+                timing == Timing.UNVERIFIED ? 0 : 1,
+                timing.isLate() ? 1 : 0);
     }
 
     public static void write(WireWriter out, RecordedWin win) {

@@ -28,7 +28,15 @@ public record WinRow(
     public enum Timing {
         IN_WINDOW,
         AFTER_LOSS,
-        AFTER_WINDOW
+        AFTER_WINDOW,
+        /** A restore lost what was held for it, and the restored budgets had no room. Nothing says that it was late. */
+        AFTER_RESTORE,
+        /** It is too old to be told from a repeat, so it has no cost and is no win. */
+        UNVERIFIED;
+
+        public boolean isLate() {
+            return this == AFTER_LOSS || this == AFTER_WINDOW;
+        }
     }
 
     /** A win on its bid's day, with no more said of it than the first formats did. */
@@ -82,11 +90,17 @@ public record WinRow(
         if (recorded.unpriced()) {
             flags.add("unpriced");
         }
-        if (!isCorrection() && timing() != Timing.IN_WINDOW) {
+        if (!isCorrection() && timing().isLate()) {
             flags.add("late");
         }
         if (!isCorrection() && timing() == Timing.AFTER_LOSS) {
             flags.add("after_loss");
+        }
+        if (timing() == Timing.AFTER_RESTORE) {
+            flags.add("restore");
+        }
+        if (timing() == Timing.UNVERIFIED) {
+            flags.add("unverified");
         }
         if (recorded.day() != bid().day()) {
             flags.add("after_final_day");

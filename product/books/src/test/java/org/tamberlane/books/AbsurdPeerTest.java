@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.AccountId;
@@ -49,7 +48,7 @@ class AbsurdPeerTest {
     private final Story story = new Story(1_000_000);
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final List<Message> heard = new ArrayList<>();
-    private final Leader leader = new Leader(story.books, WinSearch::abandon, new DemandPacer(), this::fromLeader, 0);
+    private final Leader leader = new Leader(story.books, new DemandPacer(), this::fromLeader, 0);
     private final ReplicaEndpoint replica = new ReplicaEndpoint(
             0,
             "ledger",

@@ -13,7 +13,6 @@ import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
@@ -63,7 +62,7 @@ class BoundsTest {
 
     @Test
     void aLeaderOpensNoLeasePastItsLimitUntilSomeHaveGone() {
-        var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
+        var leader = new Leader(story.books, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         for (int lease = 0; lease < 4_096; lease++) {
             story.holder();
         }
@@ -78,7 +77,7 @@ class BoundsTest {
     @Test
     void claimsAreLoggedOnlyForCampaignsThatExist() {
         Story.Holder holder = story.holder().want(1);
-        var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
+        var leader = new Leader(story.books, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         var campaigns = new BitSet();
         campaigns.set(0, 1 << 22);
         var listed = List.of(new Claim(new AccountId(1, 0, 1), 1));

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Totals;
@@ -258,8 +257,7 @@ class ClaimsTest {
         story.lose(waiting);
         claimFor(waitMillis, new Claim(claim.account(), 2 * DOLLAR));
         var spooled = new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new Custody(TAKER, waiting.stampMillis(), true));
-        var notFound = new Finding(BidKey.of(waiting), story.books.state().overdueChanges(), true, null);
-        story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled)), List.of(notFound)));
+        story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled))));
 
         assertThat(story.spend().totals().wins()).isOne();
         assertThat(story.spend().totals().chargedNanoUsd()).isZero();

@@ -10,7 +10,6 @@ import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN_WITHOUT_MULTIPLIER;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -20,12 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
 
@@ -77,49 +79,54 @@ class LastingWinsTest {
     }
 
     @Test
-    void theWinLogTellsOfWinsThatHadPassedTheHorizonAtTheUpgrade() {
-        startIn(Format.KEPT_FOR_CORRECTIONS);
-        Bid bid = holder.bid();
-        story.notify(new Notice(UNPRICED_WIN, bid, DOLLAR, 0));
-        story.pass(TWO_HOURS);
-        story.upgrade();
-
-        spool.forward(spooled(WIN, bid, DOLLAR));
-        spool.forward(spooled(WIN_WITHOUT_MULTIPLIER, bid, 0));
-
-        assertThat(story.spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 0));
-    }
-
-    @Test
-    void thePriceOfAZeroThatMayBeARepeatIsNotCharged() {
+    void aWinThatHadPassedTheHorizonBeforeTheArchiveIsListedOnceAndCountsNowhere() {
         startIn(Format.KEPT_FOR_CORRECTIONS);
         Bid bid = holder.bid();
         story.win(bid, 0.5);
         story.pass(TWO_HOURS);
-        spool.expireWinLog();
         story.upgrade();
 
         spool.forward(spooled(WIN_WITHOUT_MULTIPLIER, bid, 0));
+        story.restart();
         spool.forward(spooled(WIN, bid, HALF));
 
-        assertThat(story.charged()).isEqualTo(0.5);
-        expectToFail(() -> assertThat(story.spend().totals().wins()).isOne());
+        assertOnlyListedAgain();
     }
 
     @Test
-    void theArchiveLastsAsLongAsTheHistoryAndThenLeavesTheQuestionToTheWinLog() {
+    void untilTheUpgradeSuchAWinGetsNoReceiptAndSoStaysInItsSpool() {
+        startIn(Format.KEPT_FOR_CORRECTIONS);
+        Bid bid = holder.bid();
+        story.pass(TWO_HOURS);
+
+        var batch = new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled(WIN, bid, HALF))));
+
+        assertThat(story.apply(batch)).isEqualTo(Result.DONE);
+        assertThat(story.wins).isEmpty();
+    }
+
+    @Test
+    void theArchiveLastsAsLongAsTheHistory() {
         story.apply(new TimeCommand.Configure(new BooksSettings(300_000, 3_600_000, 2)));
         Bid bid = holder.bid();
         story.win(bid, 0.5);
         passDays(2);
-        assertThat(story.books.state().needsFinding(spooled(WIN, bid, HALF))).isFalse();
+        spool.forward(spooled(WIN, bid, HALF));
+        assertThat(story.wins).hasSize(1);
 
         passDays(3);
         story.restart();
-
-        assertThat(story.books.state().needsFinding(spooled(WIN, bid, HALF))).isTrue();
         spool.forward(spooled(WIN, bid, HALF));
-        assertThat(story.wins).hasSize(1);
+        passDays(1);
+        spool.forward(spooled(WIN, bid, HALF));
+
+        assertOnlyListedAgain();
+    }
+
+    private void assertOnlyListedAgain() {
+        assertThat(story.wins).map(WinRow::totals).containsExactly(new Totals(HALF, 0, 0, 0, 1, 0), Totals.NONE);
+        assertThat(story.wins.getLast().flags()).contains("unverified").doesNotContain("late");
+        assertThat(story.books.state().writtenOff()).isEqualTo(Totals.NONE);
     }
 
     @Test

@@ -12,7 +12,6 @@ import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LeaseMessage;
@@ -31,7 +30,7 @@ class LeaderTest {
     private final List<Message> sent = new ArrayList<>();
     private long now = -5_000 * MILLI;
     private final Leader leader =
-            new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, message) -> sent.add(message), now);
+            new Leader(story.books, (_, _, _) -> List.of(), (_, message) -> sent.add(message), now);
 
     private List<Command> pollFor(long millis, boolean committing) {
         List<Command> proposed = new ArrayList<>();

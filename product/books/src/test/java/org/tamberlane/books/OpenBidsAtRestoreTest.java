@@ -489,8 +489,6 @@ class OpenBidsAtRestoreTest {
 
         assertThat(story.spend("2027-01-05").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
         assertThat(story.wins.getFirst().timing()).isEqualTo(Timing.IN_WINDOW);
-        assertThat(story.books.state().recordedFromMillis(bid))
-                .isEqualTo(story.wins.getFirst().ledgerMillis());
     }
 
     @Test

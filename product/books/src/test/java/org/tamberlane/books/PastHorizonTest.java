@@ -29,7 +29,7 @@ import org.tamberlane.escrow.wire.Format;
 
 /** A bidder forwards wins from its spool after a partition that outlasted the horizon. */
 @ParameterizedClass
-@ValueSource(ints = {Format.KEPT_FOR_CORRECTIONS, Format.LASTING_WINS})
+@ValueSource(ints = {Format.KEPT_FOR_CORRECTIONS, Format.LASTING_WINS, Format.NEWEST})
 class PastHorizonTest {
     private static final long TWO_HOURS = 7_200_000;
 
@@ -131,13 +131,13 @@ class PastHorizonTest {
     @Test
     void aFindingIsNoUseOnceTheBooksHaveForgottenWhatItMissed() {
         story.pass(TWO_HOURS);
-        NoticeCommand.Settle stale = notFound(first);
+        NoticeCommand.Settle stale = notFound(first, 0);
         story.apply(stale);
         story.apply(stale);
         assertThat(story.wins).hasSize(1);
 
         for (int i = 0; i < 100_000; i++) {
-            story.apply(notFound(holder.bid()));
+            story.apply(notFound(holder.bid(), Long.MAX_VALUE));
         }
 
         // The archive forgets nothing, and so needs no finding.
@@ -151,6 +151,7 @@ class PastHorizonTest {
     @ValueSource(longs = {-3_000, 0, 3_000, 150_000})
     void aBatchIsAnsweredSoonThoughOneWinAfterAnotherCrossesTheHorizon(long oldestPastMillis) {
         story.put(Story.campaign(10_000));
+        story.upgrade();
         holder.want(10_000);
         List<Notice> batch = new ArrayList<>();
         for (int i = 0; i < 6_000; i++) {
@@ -160,8 +161,8 @@ class PastHorizonTest {
         story.win(batch.get(7).bid(), 0.5);
         story.pass(3_600_000 - 300_000 + Terms.PERMIT_MILLIS + oldestPastMillis);
         List<Receipts> answers = new ArrayList<>();
-        var leader = new Leader(
-                story.books, spool::search, (_, _, _) -> List.of(), (_, message) -> answers.add((Receipts) message), 0);
+        var leader =
+                new Leader(story.books, (_, _, _) -> List.of(), (_, message) -> answers.add((Receipts) message), 0);
 
         for (long millis = 0; millis < 3_000 && answers.isEmpty(); millis += 10) {
             if (millis % 750 == 0) {
@@ -173,15 +174,12 @@ class PastHorizonTest {
             }
         }
 
-        // A batch that is held for a search is answered without a count of its repeats.
-        int repeats = format < Format.LASTING_WINS ? 0 : 1;
-        assertThat(answers)
-                .containsExactly(new Receipts(0, 1, Collections.nCopies(6_000, Receipt.SAVED), repeats, false, 0));
+        assertThat(answers).containsExactly(new Receipts(0, 1, Collections.nCopies(6_000, Receipt.SAVED), 1, false, 0));
         assertThat(story.wins).map(WinRow::bid).hasSize(6_000).doesNotHaveDuplicates();
     }
 
-    private NoticeCommand.Settle notFound(Bid bid) {
-        var finding = new Finding(BidKey.of(bid), story.books.state().overdueChanges(), true, null);
+    private NoticeCommand.Settle notFound(Bid bid, long asOf) {
+        var finding = new Finding(BidKey.of(bid), asOf, true, null);
         return new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled(bid))), List.of(finding));
     }
 

@@ -1,22 +1,27 @@
 package org.tamberlane.books;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.Format;
 
-/** Forwards a bidder's spooled wins to a story's books, through a leader whose win log may have lost its start. */
+/**
+ * Forwards a bidder's spooled wins to a story's books. For an older format it logs findings, as that release's leader did
+ * from a win log that may have lost its start.
+ */
 final class Spool {
     private final Story story;
     private int expiredRows;
     private long keptFromMillis;
-    private long nowNanos;
 
     Spool(Story story) {
         this.story = story;
@@ -33,25 +38,22 @@ final class Spool {
         keptFromMillis = story.books.state().timeline().ledgerMillis() + 1;
     }
 
-    /** Repeats a batch to a new leader until it answers. */
     List<Receipt> forward(Notice... notices) {
-        List<Receipts> answers = new ArrayList<>();
-        var leader = new Leader(
-                story.books,
-                this::search,
-                (_, _, _) -> List.of(),
-                (_, message) -> answers.add((Receipts) message),
-                nowNanos);
-        for (int tries = 0; tries < 5 && answers.isEmpty(); tries++) {
-            leader.receive("broker", new Notices(0, 1, List.of(notices)));
-            nowNanos += 750_000_000;
-            leader.applied(leader.poll(nowNanos).stream().map(story::apply).toList(), nowNanos);
-        }
-        return answers.getFirst().receipts();
+        List<Finding> findings = story.books.state().timeline().format() < Format.UNVERIFIED_WINS
+                ? Stream.of(notices).map(notice -> find(notice.bid())).toList()
+                : List.of();
+        var answer = (Result.Answer)
+                story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(notices)), findings));
+        return ((Receipts) answer.message()).receipts();
     }
 
-    void search(WinSearch search) {
-        story.wins.subList(expiredRows, story.wins.size()).forEach(search::offer);
-        search.finish(keptFromMillis);
+    private Finding find(Bid bid) {
+        RecordedWin last = story.wins.stream()
+                .skip(expiredRows)
+                .filter(row -> BidKey.of(row.bid()).equals(BidKey.of(bid)))
+                .map(WinRow::recorded)
+                .reduce(null, (_, later) -> later);
+        boolean certain = Math.max(0, bid.stampMillis() - Terms.MOST_STAMP_LEAD_MILLIS) >= keptFromMillis;
+        return new Finding(BidKey.of(bid), Long.MAX_VALUE, certain, last);
     }
 }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
@@ -78,7 +77,7 @@ class YoungClaimsTest {
                 .map(bid -> new Claim(AccountId.of(bid), DOLLAR, bid.stampMillis()))
                 .toList();
         long stampMillis = story.books.state().timeline().ledgerMillis() + Terms.PERMIT_MILLIS;
-        var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
+        var leader = new Leader(story.books, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         leader.receive("broker", new Claims(0, TAKER, stampMillis, parts, new BitSet(), 0, named, List.of()));
         List<Command> kept = leader.poll(1_000_000_000).stream()
                 .filter(NoticeCommand.Keep.class::isInstance)

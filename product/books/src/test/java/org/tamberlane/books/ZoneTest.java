@@ -20,7 +20,6 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -96,7 +95,7 @@ class ZoneTest {
     void aLeaderWithNewerRulesLogsThemOnce() {
         var story = new Story();
         story.apply(new EditCommand.Edit("dana", edit(Story.ID, NEW_YORK).writes(), List.of(newYorkOnUtc("2001a"))));
-        var leader = new Leader(story.books, WinSearch::abandon, (_, _, _) -> List.of(), (_, _) -> {}, 0);
+        var leader = new Leader(story.books, (_, _, _) -> List.of(), (_, _) -> {}, 0);
         List<Command> logged = new ArrayList<>();
 
         for (long second = 0; second < 200; second++) {

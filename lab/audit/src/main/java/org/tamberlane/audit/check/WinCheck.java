@@ -69,6 +69,10 @@ final class WinCheck {
     }
 
     void read(WinLine line) {
+        // It is no win, so one of these runs' that has only such a line is missed below.
+        if (line.has("unverified") && line.cost() == 0 && line.charged() == 0 && line.writtenOff() == 0) {
+            return;
+        }
         logTotals.merge(
                 line.campaignDay(),
                 new Totals(line.has("correction") ? 0 : 1, line.charged(), line.writtenOff()),

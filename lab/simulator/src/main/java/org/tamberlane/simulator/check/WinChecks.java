@@ -117,6 +117,7 @@ final class WinChecks {
         boolean allowed = switch (row.timing()) {
             case IN_WINDOW -> !(sent.lostInWindow && isSurelyBeforeHorizon(sent)) && charged == price;
             case AFTER_LOSS -> sent.lost && (charged == price || charged == 0);
+            case AFTER_RESTORE, UNVERIFIED -> false;
             case AFTER_WINDOW -> !sent.isInWindow() && (charged == price || charged == 0);
         };
         boolean onItsDay = row.day().toEpochDay() == sent.bid.day();

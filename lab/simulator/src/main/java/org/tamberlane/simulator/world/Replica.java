@@ -9,7 +9,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.leader.SteadyClock;
-import org.tamberlane.books.leader.WinSearch;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.Forwarding;
@@ -21,7 +20,6 @@ import org.tamberlane.escrow.quorum.ReplicaView;
  * while it believes that it leads.
  */
 final class Replica {
-    private static final long SEARCH_MILLIS = 1_000;
     private static final long WALL_TIME_MILLIS = 1_000;
     private static final long WALL_TIME_RETRY_MILLIS = 200;
 
@@ -55,8 +53,7 @@ final class Replica {
 
     void lead(long newTerm, Books books) {
         term = newTerm;
-        leader =
-                new Leader(books, this::search, new DemandPacer(), Forwarding.answering(node::send), node.clockNanos());
+        leader = new Leader(books, new DemandPacer(), Forwarding.answering(node::send), node.clockNanos());
     }
 
     long term() {
@@ -124,12 +121,6 @@ final class Replica {
         if (leader != null) {
             leader.receive(peer, message);
         }
-    }
-
-    /** Reads the win log as it is now, and tells the leader only later, so that its findings can be out of date. */
-    private void search(WinSearch search) {
-        log.store().winLog().forEach(search::offer);
-        node.runAfter(SEARCH_MILLIS, () -> search.finish(0));
     }
 
     /** Says whether there was a leader to send it to. */

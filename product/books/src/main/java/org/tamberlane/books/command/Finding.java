@@ -7,7 +7,7 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * What the leader's win log says of a bid that is past the horizon.
+ * What the leader of an earlier release found in its win log, of a bid that was past the horizon. Only old entries have it.
  *
  * @param asOf how many such wins the books had recorded or corrected when the search began
  * @param certain false if the part of the win log that could hold it has expired

@@ -5,6 +5,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Wire;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -13,7 +14,7 @@ public sealed interface NoticeCommand extends Command {
     /**
      * Records wins and final losses. The receipts go to {@code peer}.
      *
-     * @param findings one for each forwarded win that is past the horizon, or else the batch gets no answer
+     * @param findings before {@link Format#UNVERIFIED_WINS}, a batch with a win that the books could not judge needed one
      */
     record Settle(String peer, Notices notices, List<Finding> findings) implements NoticeCommand {
         public Settle(String peer, Notices notices) {

@@ -52,7 +52,6 @@ public final class Leader {
 
     private final ShardState state;
 
-    private final OverdueWins overdueWins;
     private final Pacer pacer;
     private final Outbox outbox;
     private final LedgerClock clock;
@@ -63,9 +62,8 @@ public final class Leader {
     private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new LinkedHashMap<>();
     private long lastZoneCheckNanos;
 
-    public Leader(Books books, WinSearch.Log winLog, Pacer pacer, Outbox outbox, long nowNanos) {
+    public Leader(Books books, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
-        this.overdueWins = new OverdueWins(state, winLog, outbox);
         this.backlog = new Backlog(state);
         this.neededClaims = new NeededClaims(state);
         this.pacer = pacer;
@@ -84,7 +82,6 @@ public final class Leader {
         switch (message) {
             case Open open when state.leases().size() < MOST_LEASES -> backlog.add(peer, open);
             case Renewal renewal -> receive(peer, renewal);
-            case Notices notices when overdueWins.concerns(notices) -> overdueWins.add(peer, notices);
             case Notices notices -> backlog.notices.add(new NoticeCommand.Settle(peer, notices));
             case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
             case NoticeMessage.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
@@ -118,12 +115,10 @@ public final class Leader {
      * {@link #failed} is called for it.
      */
     public List<Command> poll(long nowNanos) {
-        overdueWins.poll();
         flow.tick(nowNanos);
         if (!flow.isDue(nowNanos)) {
             return List.of();
         }
-        overdueWins.takeParts().forEach(backlog.notices::addOverdue);
         List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
         wallTimeByReplica.clear();
         TimeCommand.Step step =
@@ -151,7 +146,7 @@ public final class Leader {
     /** Sends the answers among an applied entry's results. Its wins must be in the log on a quorum's disks. */
     public void applied(List<Result> results, long nowNanos) {
         for (Result result : results) {
-            if (result instanceof Result.Answer answer && !overdueWins.take(answer)) {
+            if (result instanceof Result.Answer answer) {
                 outbox.send(
                         answer.peer(),
                         answer.message() instanceof NoticeMessage.Receipts receipts
@@ -186,7 +181,6 @@ public final class Leader {
         List<BatchId> batches = Objects.requireNonNullElse(batchesByEntryInFlight.poll(), List.of());
         flow.completed(nowNanos);
         backlog.notices.completed(batches);
-        overdueWins.completed(batches);
     }
 
     /** This is how an upgrade of the JDK reaches campaigns that nobody edits. */

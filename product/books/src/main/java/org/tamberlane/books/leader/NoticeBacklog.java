@@ -64,11 +64,6 @@ final class NoticeBacklog {
         }
     }
 
-    /** Takes a part of the {@link OverdueWins}, which are bounded already. */
-    void addOverdue(NoticeCommand.Settle part) {
-        forwarded.add(part.notices(), part);
-    }
-
     /** The receipts for a batch as it came, from those for what was logged of it. */
     Receipts complete(String peer, Receipts logged, int usualMillis) {
         Held batch = held.getOrDefault(new BatchId(peer, logged.batch()), new Held(false, KnownRepeats.NONE));
@@ -114,7 +109,7 @@ final class NoticeBacklog {
         return taken;
     }
 
-    /** As late as can be, when the books have the most. The parts of the {@link OverdueWins} go as they are. */
+    /** As late as can be, when the books have the most. */
     private NoticeCommand.Settle withoutRepeats(NoticeCommand.Settle batch) {
         Held known = held.computeIfPresent(
                 new BatchId(batch), (_, was) -> new Held(was.forwarded, KnownRepeats.in(batch.notices(), state)));

@@ -13,6 +13,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param aboveBidNanoUsd written off because the price was above the bid
  * @param afterLossNanoUsd written off because the win followed a final loss, and free money did not cover it
  * @param afterWindowNanoUsd written off because the win came after its window, and free money did not cover it
+ * @param restoreNanoUsd written off because the budgets of a restored backup did not cover it
  * @param lateWins those among {@code wins} that followed a final loss or came after their window, charged or not
  */
 public record Totals(
@@ -20,6 +21,7 @@ public record Totals(
         BigInteger aboveBidNanoUsd,
         BigInteger afterLossNanoUsd,
         BigInteger afterWindowNanoUsd,
+        BigInteger restoreNanoUsd,
         long wins,
         long lateWins) {
     public static final Totals NONE = new Totals(0, 0, 0, 0, 0, 0);
@@ -36,12 +38,23 @@ public record Totals(
                 BigInteger.valueOf(aboveBidNanoUsd),
                 BigInteger.valueOf(afterLossNanoUsd),
                 BigInteger.valueOf(afterWindowNanoUsd),
+                BigInteger.ZERO,
                 wins,
                 lateWins);
     }
 
     public BigInteger writtenOffNanoUsd() {
-        return aboveBidNanoUsd.add(afterLossNanoUsd).add(afterWindowNanoUsd);
+        return aboveBidNanoUsd.add(uncoveredNanoUsd());
+    }
+
+    /** The write-offs for want of money, which count against the budgets. */
+    public BigInteger uncoveredNanoUsd() {
+        return afterLossNanoUsd.add(afterWindowNanoUsd).add(restoreNanoUsd);
+    }
+
+    public Totals withRestore(BigInteger nanoUsd) {
+        return new Totals(
+                chargedNanoUsd, aboveBidNanoUsd, afterLossNanoUsd, afterWindowNanoUsd, nanoUsd, wins, lateWins);
     }
 
     public Totals plus(Totals other) {
@@ -50,24 +63,27 @@ public record Totals(
                 aboveBidNanoUsd.add(other.aboveBidNanoUsd),
                 afterLossNanoUsd.add(other.afterLossNanoUsd),
                 afterWindowNanoUsd.add(other.afterWindowNanoUsd),
+                restoreNanoUsd.add(other.restoreNanoUsd),
                 wins + other.wins,
                 lateWins + other.lateWins);
     }
 
-    /** What a correction adds. Its parts may be negative. */
     public boolean includes(Totals part) {
         return chargedNanoUsd >= part.chargedNanoUsd
                 && aboveBidNanoUsd.compareTo(part.aboveBidNanoUsd) >= 0
                 && afterLossNanoUsd.compareTo(part.afterLossNanoUsd) >= 0
-                && afterWindowNanoUsd.compareTo(part.afterWindowNanoUsd) >= 0;
+                && afterWindowNanoUsd.compareTo(part.afterWindowNanoUsd) >= 0
+                && restoreNanoUsd.compareTo(part.restoreNanoUsd) >= 0;
     }
 
+    /** What a correction adds. Its parts may be negative. */
     public Totals minus(Totals other) {
         return new Totals(
                 chargedNanoUsd - other.chargedNanoUsd,
                 aboveBidNanoUsd.subtract(other.aboveBidNanoUsd),
                 afterLossNanoUsd.subtract(other.afterLossNanoUsd),
                 afterWindowNanoUsd.subtract(other.afterWindowNanoUsd),
+                restoreNanoUsd.subtract(other.restoreNanoUsd),
                 wins - other.wins,
                 lateWins - other.lateWins);
     }
@@ -79,23 +95,38 @@ public record Totals(
                 aboveBidNanoUsd.max(BigInteger.ZERO),
                 afterLossNanoUsd.max(BigInteger.ZERO),
                 afterWindowNanoUsd.max(BigInteger.ZERO),
+                restoreNanoUsd.max(BigInteger.ZERO),
                 0,
                 0);
     }
 
     public static void writeByExchange(WireWriter out, SortedMap<String, Totals> totalsByExchange) {
-        out.records(
-                totalsByExchange.entrySet(), (item, entry) -> entry.getValue().write(item.text(entry.getKey())));
+        out.records(totalsByExchange.entrySet(), (item, entry) -> {
+            entry.getValue().write(item.text(entry.getKey()));
+            entry.getValue().writeRestore(item);
+        });
     }
 
     public static SortedMap<String, Totals> readByExchange(WireReader in) {
         SortedMap<String, Totals> totalsByExchange = new TreeMap<>();
         for (int left = in.index(); left > 0; left--) {
-            in.recordInto(item -> totalsByExchange.put(item.text(), read(item)));
+            in.recordInto(item -> totalsByExchange.put(item.text(), read(item).readRestore(item)));
         }
         return totalsByExchange;
     }
 
+    /** Must end its record. It takes no bytes unless it is set, so older formats keep theirs. */
+    public void writeRestore(WireWriter out) {
+        if (restoreNanoUsd.signum() != 0) {
+            out.wideAmount(restoreNanoUsd);
+        }
+    }
+
+    public Totals readRestore(WireReader in) {
+        return in.more() ? withRestore(in.wideAmount()) : this;
+    }
+
+    /** All but the part that {@link #writeRestore} has. */
     public void write(WireWriter out) {
         out.number(chargedNanoUsd)
                 .wideAmount(aboveBidNanoUsd)
@@ -105,6 +136,13 @@ public record Totals(
     }
 
     public static Totals read(WireReader in) {
-        return new Totals(in.number(), in.wideAmount(), in.wideAmount(), in.wideAmount(), in.amount(), in.amount());
+        return new Totals(
+                in.number(),
+                in.wideAmount(),
+                in.wideAmount(),
+                in.wideAmount(),
+                BigInteger.ZERO,
+                in.amount(),
+                in.amount());
     }
 }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.RecordedWin;
 import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.WinSink;
+import org.tamberlane.books.command.Finding;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /** Puts a win on record at its first notice. */
@@ -31,7 +32,7 @@ final class FirstWins {
     }
 
     /**
-     * A final day can't change, so its win is written off today. Nor is one charged that may have been before.
+     * A final day can't change, so its win is written off today. Nor is one charged that a {@link Finding} left in doubt.
      *
      * @param ofBid null if that day is final
      */
@@ -52,5 +53,13 @@ final class FirstWins {
             timeline.restoreWait.noteUnpaid(notice);
         }
         totals.logWin(notice, win, book, day, winLog);
+    }
+
+    /** Gives one line, which no figure counts, to a win that is too old to be told from a repeat. */
+    void listUnverified(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, WinSink winLog) {
+        Day day = ofBid == null ? book.today() : ofBid;
+        known.put(notice, WinState.SETTLED);
+        totals.rows++;
+        winLog.add(book.id, notice, RecordedWin.unverified(day.epochDay()), timeline.ledgerMillis());
     }
 }

@@ -47,9 +47,10 @@ final class Outcomes {
         unarchived = new UnarchivedWins(timeline, won, lost, correctable, recent, charges, totals);
     }
 
-    /** Whether only the win log can tell if this notice is a repeat. */
+    /** Whether an older format could take this notice only with a finding. No leader makes one, so it waits for the upgrade. */
     boolean needsFinding(NoticeFields notice) {
         return notice.stampMillis() < timeline.oldestStampMillis()
+                && timeline.format() < Format.UNVERIFIED_WINS
                 && isOwedRecord(notice)
                 && (winsLast()
                         ? !known.isCompleteFor(notice) && known.get(notice) == null
@@ -111,10 +112,12 @@ final class Outcomes {
         if (state == null && finding != null && finding.recorded() != null) {
             state = known.fromOlderFormat(finding.recorded(), notice);
         }
-        if (state == null) {
-            firstWins.record(notice, book, ofBid, finding == null || finding.certain(), winLog);
-        } else {
+        if (state != null) {
             corrections.apply(notice, state, book, winLog);
+        } else if (finding == null && !known.isCompleteFor(notice)) {
+            firstWins.listUnverified(notice, book, ofBid, winLog);
+        } else {
+            firstWins.record(notice, book, ofBid, finding == null || finding.certain(), winLog);
         }
     }
 

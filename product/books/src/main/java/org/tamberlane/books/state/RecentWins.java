@@ -15,7 +15,7 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The latest wins that were recorded past the horizon, which a search of the win log that began earlier has missed. A
+ * The latest wins that were recorded past the horizon, which an older release's search of the win log may have missed. A
  * search that is older than all of them is made again. Before format 5, it also had the latest that could be corrected.
  * From format 6 on, {@link KnownWins} takes them instead.
  */
@@ -74,10 +74,6 @@ final class RecentWins extends Page {
                 return moves;
             });
         }
-    }
-
-    long overdueChanges() {
-        return overdueChanges;
     }
 
     /** Has all searches so far made again, since the books have forgotten wins that those may have missed. */

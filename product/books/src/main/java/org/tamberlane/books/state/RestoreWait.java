@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.history.CampaignChange;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -166,11 +165,6 @@ final class RestoreWait {
     private static boolean holdsMoreThanItsBudget(CampaignBook book) {
         return book.budget.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
                 || book.recentDays().stream().anyMatch(day -> day.committedNanoUsd() > day.budgetNanoUsd());
-    }
-
-    /** The bid's stamp, or the time of a restore if its win may have been recorded then, ahead of its stamp. */
-    long recordedFromMillis(Bid bid) {
-        return bid.epoch() == timeline.epochs.tag() ? bid.stampMillis() : Math.min(bid.stampMillis(), firstStartMillis);
     }
 
     /**

@@ -10,7 +10,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
-import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.NoticeCommand;
@@ -206,11 +205,6 @@ public final class ShardState {
         return outcomes.totals.writtenOff;
     }
 
-    /** Whether only the win log can tell if this notice is a repeat. */
-    public boolean needsFinding(Notice notice) {
-        return outcomes.needsFinding(asked.set(notice));
-    }
-
     /** Whether logging these could change anything. */
     public boolean isNews(NoticeMessage.Claims claims) {
         return claimants.isNews(claims);
@@ -234,20 +228,6 @@ public final class ShardState {
     /** Whether this bid's money had lapsed before the taker's claims began. */
     public boolean isTooLateToClaim(long taker, Bid bid) {
         return claimants.isTooLate(taker, bid.stampMillis());
-    }
-
-    /** What a search of the win log that begins now puts in {@link Finding#asOf}. */
-    public long overdueChanges() {
-        return outcomes.recent.overdueChanges();
-    }
-
-    /** What stands for a bid's stamp in a search of the win log. */
-    public long recordedFromMillis(Bid bid) {
-        return timeline.restoreWait.recordedFromMillis(bid);
-    }
-
-    public boolean canRelyOn(Finding finding) {
-        return outcomes.recent.completes(finding);
     }
 
     /** How many rows the win log has been handed, ever. */

@@ -24,7 +24,7 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
     static final int AS_ZERO = 2;
     private static final int IN_FULL = 3;
 
-    /** Above all those. It starts the note of a bid that is not on record, and the form of its refused win follows. */
+    /** None of those, as no win both is unpriced and lacks only its multiplier. It starts the note of a bid that is not on record, and the form of its refused win follows. */
     static final int AS_REFUSED = 127;
 
     private static final int KEEPS = 1;

@@ -32,7 +32,6 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.Forwarding;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.link.LeaderOutbox;
-import org.tamberlane.ledger.wins.WinFinder;
 
 /** Runs the books' {@link Leader} for as long as this replica leads the shard, on the one thread that appends to the log. */
 public final class ShardLeader {
@@ -48,7 +47,6 @@ public final class ShardLeader {
 
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
-    private final WinFinder winFinder;
     private final AdminEntries adminEntries;
     private final LeaderOutbox brokers;
     private final DoubleConsumer commitSeconds;
@@ -75,7 +73,6 @@ public final class ShardLeader {
 
         this.books = books;
         this.log = log;
-        this.winFinder = new WinFinder(books.winLog());
         this.adminEntries = new AdminEntries(books, alarms::release);
         this.brokers = brokers;
         this.commitSeconds = commitSeconds;
@@ -234,7 +231,7 @@ public final class ShardLeader {
             long nowNanos = System.nanoTime();
             office = books.withBooks(now -> new Office(
                     term,
-                    new Leader(now, winFinder, new DemandPacer(), Forwarding.answering(brokers), nowNanos),
+                    new Leader(now, new DemandPacer(), Forwarding.answering(brokers), nowNanos),
                     new DateWait(nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             OptionalLong wallMillis = restoreClock.read(
