@@ -82,16 +82,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} is behind on wins, so it keeps their money held."
-      # A rebuilt replica counts up from zero, and a restore takes every count back. So the count is compared with the
-      # highest before these 15 minutes, and with the lowest of a leader during them.
+      # A rebuilt replica counts up from zero, so the count is compared with the highest before these 15 minutes.
+      # A restore starts a new series from zero, all of which is new.
       - alert: MoneyWrittenOff
         expr: >
-          max by (shard, reason) (tamberlane_ledger_written_off_dollars_total)
-          - max by (shard, reason) (max_over_time(tamberlane_ledger_written_off_dollars_total[1h] offset 15m)) > 1
-          or
-          max by (shard, reason) (tamberlane_ledger_written_off_dollars_total and on (instance, shard) tamberlane_ledger_leader == 1)
-          - min_over_time(
-            (max by (shard, reason) (tamberlane_ledger_written_off_dollars_total and on (instance, shard) tamberlane_ledger_leader == 1))[15m:10s]
+          max by (shard, reason) (
+            max by (shard, reason, epoch) (tamberlane_ledger_written_off_dollars_total)
+            - max by (shard, reason, epoch) (max_over_time(tamberlane_ledger_written_off_dollars_total[1h] offset 15m))
+            or
+            max by (shard, reason, epoch) (tamberlane_ledger_written_off_dollars_total{epoch!=""})
+            unless max by (shard, reason, epoch) (max_over_time(tamberlane_ledger_written_off_dollars_total[1h] offset 15m))
           ) > 1
         labels: {severity: ticket}
         annotations:

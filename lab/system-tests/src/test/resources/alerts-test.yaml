@@ -79,12 +79,15 @@ tests:
           - {labels: '{alertname="ShardNotBidding", region="east"}', value: 1}
           - {labels: '{alertname="WinsWaitingOnDisk", instance="b"}', value: 1}
           - {labels: '{alertname="ShardWithoutLeader"}', value: 1}
-  # Write-offs after a restore, which takes the counter back (shard 0), and a replica that is rebuilt while no other is
-  # scraped (1). Shard 2 writes off while nothing is scraped.
+  # Write-offs after a restore (shard 0), and a replica that is rebuilt while no other is scraped (1). Shard 2 writes off
+  # while nothing is scraped, and shard 3 between a restore and its first scrape.
   - interval: 1m
     input_series:
       - {series: 'tamberlane_ledger_leader{instance="l", shard="0"}', values: 1x20 stale _x2 1x30}
-      - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="0", reason="above_bid"}', values: 9x20 stale _x2 0x8 4.5x21}
+      - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="0", reason="above_bid"}', values: 9x20 stale}
+      - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="0", reason="above_bid", epoch="e"}', values: _x24 0x8 4.5x21}
+      - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="3", reason="above_bid"}', values: 9x20 stale}
+      - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="3", reason="above_bid", epoch="e"}', values: _x32 4.5x21}
       - {series: 'tamberlane_ledger_leader{instance="l", shard="1"}', values: 1x20 stale _x2 0x10 1x19}
       - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="1", reason="above_bid"}', values: 9x20 stale _x2 0+1x9 9x20}
       - {series: 'tamberlane_ledger_leader{instance="l", shard="2"}', values: 1x10 stale _x20 1x22}
@@ -93,5 +96,5 @@ tests:
       - {expr: 'ALERTS{alertname="MoneyWrittenOff"}', eval_time: 31m, exp_samples: []}
       - expr: count by (shard) (ALERTS{alertname="MoneyWrittenOff", alertstate="firing"})
         eval_time: 36m
-        exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
+        exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}, {labels: '{shard="3"}', value: 1}]
       - {expr: 'ALERTS{alertname="MoneyWrittenOff"}', eval_time: 50m, exp_samples: []}

@@ -325,6 +325,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Members"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/settle:
+    post:
+      summary: After a restore, charge the wins that it wrote off, up to the stated budgets or else those in force
+      description: Safe to repeat. Each statement is on record in /v1/changes.
+      x-role: operate
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                budgets:
+                  type: array
+                  items:
+                    type: object
+                    required: [campaign, day, budget]
+                    properties:
+                      campaign: {type: string}
+                      day: {type: string, format: date}
+                      budget: {$ref: "#/components/schemas/Dollars"}
+                      total_budget: {$ref: "#/components/schemas/Dollars"}
+      responses:
+        "200":
+          description: What was and is written off, and the days that still have such write-offs
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ledger/backup:
     get:
       summary: Download every shard's books and win log, for `tamberlane ledger restore`
@@ -595,6 +621,7 @@ components:
         written_off_above_bid: {$ref: "#/components/schemas/Dollars"}
         written_off_after_loss: {$ref: "#/components/schemas/Dollars"}
         written_off_after_window: {$ref: "#/components/schemas/Dollars"}
+        written_off_restore: {$ref: "#/components/schemas/Dollars"}
         wins: {$ref: "#/components/schemas/Count"}
         late_wins: {$ref: "#/components/schemas/Count"}
         final: {type: boolean, description: The line can no longer change}

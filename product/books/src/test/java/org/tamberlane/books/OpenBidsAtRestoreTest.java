@@ -3,12 +3,13 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.UNTIL_CLOSED;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,6 +26,8 @@ import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.report.Refused;
@@ -42,6 +45,7 @@ import org.tamberlane.escrow.wire.Format;
 class OpenBidsAtRestoreTest {
     private static final long NOON = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
     private static final long HOUR = Duration.ofHours(1).toMillis();
+    private static final String DAY = "2027-01-04";
     private static final long WINDOW = 300_000;
     private static final long WAIT = UNTIL_CLOSED + 5_000;
 
@@ -68,7 +72,7 @@ class OpenBidsAtRestoreTest {
         story.pass(WAIT - WINDOW, next);
         assertThat(next.granted).isEqualTo(2);
         story.win(open.getLast(), 1);
-        assertThat(story.wins.getLast().timing()).isEqualTo(Timing.AFTER_WINDOW);
+        assertThat(story.wins.getLast().timing()).isEqualTo(Timing.AFTER_RESTORE);
     }
 
     @ParameterizedTest(name = "the leader's clock is {0} h past the backup")
@@ -106,16 +110,23 @@ class OpenBidsAtRestoreTest {
         }
     }
 
-    @Test
-    void twoSuchRestoresThatDrawAlikeStillGiveTheSameLeaseIds() throws IOException {
+    @ParameterizedTest(name = "the clocks are {0} ms past the backup")
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void twoRestoresThatGiveTheSameLeaseIdsShareNoBidIdAndNoWin(long millis) throws IOException {
         byte[] backup = backUp();
-        story.apply(new EpochCommand.Restore(NOON - HOUR, 0, 7));
-        long first = story.holder().lease;
-        open(backup);
-        story.apply(new EpochCommand.Restore(NOON - HOUR + 1, 0, 7));
-        long second = story.holder().lease;
+        long leaseRange = ((1L << 40) - NOON * 64 / 1_000) / 256;
+        List<Bid> bids = new ArrayList<>();
+        for (long nonce : List.of(7L, 7 + leaseRange)) {
+            story = new Story(10);
+            open(backup);
+            story.apply(new EpochCommand.Restore(NOON + millis, 0, nonce));
+            story.pass(WAIT);
+            bids.add(story.holder().want(1).bid());
+        }
 
-        expectToFail(() -> assertThat(second).isNotEqualTo(first));
+        assertThat(BidKey.of(bids.getFirst())).isEqualTo(BidKey.of(bids.getLast()));
+        assertThat(bids.getFirst().id()).isNotEqualTo(bids.getLast().id());
+        assertThat(bids).map(bid -> story.win(bid, 1)).containsExactly(Receipt.GONE, Receipt.SAVED);
     }
 
     @Test
@@ -129,12 +140,13 @@ class OpenBidsAtRestoreTest {
 
     @ParameterizedTest(name = "the raise is made again after {0} ms")
     @ValueSource(longs = {0, WAIT, 7_200_000})
-    void aLostRaiseThatIsMadeAgainAfterTheirWinsPaysForThem(long millis) throws IOException {
+    void afterARestoreAtFormat6ALostRaiseThatIsMadeAgainAfterTheirWinsPaysForThem(long millis) throws IOException {
+        story = new Story(10, 6);
         byte[] backup = backUp();
         story.put(Story.campaign(20));
         List<Bid> open = bids(story.holder().want(15), 15);
 
-        restore(backup, NOON + 1_000);
+        restoreAt(6, backup, NOON + 1_000);
         story.notify(atZero(open.getLast()));
         open.forEach(bid -> story.win(bid, 1));
         assertThat(story.charged()).isEqualTo(10);
@@ -157,13 +169,14 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
-    void aLostRaiseOfTheTotalBudgetPaysUntilTheirDayIsFinal() throws IOException {
+    void afterARestoreAtFormat6ALostRaiseOfTheTotalBudgetPaysUntilTheirDayIsFinal() throws IOException {
+        story = new Story(10, 6);
         story.put(Story.campaign(Story.ID, 10, 2L, "UTC", null, null));
         byte[] backup = backUp();
         story.put(Story.campaign(10));
         List<Bid> open = bids(story.holder().want(4), 4);
 
-        restore(backup, NOON + 1_000);
+        restoreAt(6, backup, NOON + 1_000);
         open.forEach(bid -> story.win(bid, 1));
         story.wall("2027-01-05T00:00:01Z");
         story.pass(60_000);
@@ -177,13 +190,14 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
-    void aRaisePaysForNoWinThatIsKnownToBeLate() throws IOException {
+    void afterARestoreAtFormat6ARaisePaysForNoWinThatIsKnownToBeLate() throws IOException {
+        story = new Story(10, 6);
         Bid lapsed = story.holder().want(1).bid();
         story.pass(2 * UNTIL_CLOSED);
         byte[] backup = backUp();
         List<Bid> open = bids(story.holder().want(10), 12);
 
-        restore(backup, NOON + 1_000);
+        restoreAt(6, backup, NOON + 1_000);
         story.lose(open.get(10));
         open.subList(0, 11).forEach(bid -> story.win(bid, 1));
         story.win(lapsed, 1);
@@ -195,24 +209,121 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
-    void aRaiseStillCannotPayForADayThatHasEnded() throws IOException {
+    void aLostRaiseIsWrittenOffUntilItIsStatedHoweverLongAfterItsDay() throws IOException {
         byte[] backup = backUp();
         story.put(Story.campaign(20));
         List<Bid> open = bids(story.holder().want(15), 15);
-
         restore(backup, NOON + 12 * HOUR + 1_000);
         story.wall("2027-01-05T00:00:01Z");
-        story.pass(1_000);
+        open.subList(0, 14).forEach(bid -> story.win(bid, 1));
+        story.notify(atZero(open.getLast()));
+        story.win(open.getLast(), 1);
         story.put(Story.campaign(20));
-        open.forEach(bid -> story.win(bid, 1));
+        story.pass(5 * HOUR);
+        charge();
+        reload();
+        assertThat(story.spend(DAY).totals()).isEqualTo(totals(10, 5, 15));
+        assertThat(story.spend(DAY).isFinal()).isFalse();
+        assertThat(story.wins.getLast().flags()).containsExactly("correction", "restore");
 
-        long charged = story.spend("2027-01-04").totals().chargedNanoUsd();
-        assertThat(charged).isGreaterThanOrEqualTo(10 * DOLLAR);
-        expectToFail(() -> assertThat(charged).isEqualTo(15 * DOLLAR));
+        state(12, null, false);
+        reload();
+        charge();
+        assertThat(story.spend(DAY).totals()).isEqualTo(totals(12, 3, 15));
+        settle(20, null);
+        settle(20, null);
+
+        assertThat(story.spend(DAY).totals()).isEqualTo(totals(15, 0, 15));
+        assertThat(story.spend(DAY).isFinal()).isTrue();
+        assertThat(story.wins.stream().map(WinRow::totals).reduce(Totals.NONE, Totals::plus))
+                .isEqualTo(totals(15, 0, 15));
+        assertThat(story.holder().want(20).granted).isEqualTo(20);
     }
 
     @Test
-    void aLateWinStillTakesTheirMoney() throws IOException {
+    void whatAStatementDoesNotCoverStaysWrittenOffAndItsDayBecomesFinal() {
+        List<Bid> open = bids(story.holder().want(10), 15);
+        story.apply(new EpochCommand.Restore(NOON + 1_000, 0, 1));
+        open.forEach(bid -> story.win(bid, 1));
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(2 * HOUR);
+        settle(11, null);
+        story.pass(60_000);
+        settle(20, null);
+
+        assertThat(story.spend(DAY).totals()).isEqualTo(totals(11, 4, 15));
+        assertThat(story.spend(DAY).isFinal()).isTrue();
+        LocalDate day = LocalDate.parse(DAY).plusDays(1);
+        assertThat(story.books.reports().history(Story.ID).orElseThrow().changes(day, day))
+                .filteredOn(change -> change.stated() != null)
+                .singleElement()
+                .matches(change -> change.actor().equals("ann") && !change.changesBudgets())
+                .matches(change -> change.stated().budgets().dailyNanoUsd() == 11 * DOLLAR);
+    }
+
+    @Test
+    void aRaiseGrantsNoneOfTheirMoneyAndThenPaysForThem() throws IOException {
+        writeOffFive();
+        story.pass(WAIT);
+        story.put(Story.campaign(20));
+        assertThat(story.holder().want(20).granted).isEqualTo(5);
+
+        charge();
+        assertThat(story.spend().totals()).isEqualTo(totals(15, 0, 15));
+    }
+
+    @Test
+    void aStatedBudgetCountsTheMoneyThatIsHeldSince() throws IOException {
+        writeOffFive();
+        story.pass(WAIT);
+        story.put(Story.campaign(20));
+        story.holder().want(5);
+
+        settle(17, null);
+        assertThat(story.spend().totals()).isEqualTo(totals(12, 3, 15));
+    }
+
+    @Test
+    void theTotalBudgetHoldsUntilAnotherIsStated() throws IOException {
+        story.put(Story.campaign(Story.ID, 10, 12L, "UTC", null, null));
+        writeOffFive();
+        settle(20, null);
+        assertThat(story.charged()).isEqualTo(12);
+        settle(20, 14 * DOLLAR);
+        assertThat(story.charged()).isEqualTo(14);
+    }
+
+    @Test
+    void aWinThatIsWrittenOffDuringASettlementKeepsItsDayOpen() throws IOException {
+        Bid straggler = story.holder().want(1).bid();
+        writeOffFive();
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(2 * HOUR);
+        state(12, null, false);
+        charge();
+        story.notify(spooled(straggler));
+        state(12, null, true);
+
+        assertThat(story.spend(DAY).isFinal()).isFalse();
+    }
+
+    @Test
+    void aStatementPaysForNoWinThatIsKnownToBeLate() throws IOException {
+        Bid lapsed = story.holder().want(1).bid();
+        story.pass(2 * UNTIL_CLOSED);
+        byte[] backup = backUp();
+        List<Bid> open = bids(story.holder().want(10), 12);
+        restore(backup, NOON + 1_000);
+        story.lose(open.getLast());
+        open.forEach(bid -> story.win(bid, 1));
+        story.win(lapsed, 1);
+
+        settle(20, null);
+        assertThat(story.spend().totals()).isEqualTo(new Totals(11 * DOLLAR, 0, DOLLAR, DOLLAR, 13, 2));
+    }
+
+    @Test
+    void aLateWinThatTheBackupLacksCannotBeToldFromThemAndNoStatementChargesBoth() throws IOException {
         byte[] backup = backUp();
         Bid lapsed = story.holder().want(1).bid();
         story.pass(2 * UNTIL_CLOSED);
@@ -223,11 +334,12 @@ class OpenBidsAtRestoreTest {
         open.forEach(bid -> story.win(bid, 1));
 
         assertThat(story.charged()).isEqualTo(10);
-        expectToFail(() -> assertThat(story.wins.getLast().writtenOffNanoUsd()).isZero());
+        settle(10, null);
+        assertThat(story.spend().totals()).isEqualTo(totals(10, 1, 11));
     }
 
     @Test
-    void aWindowThatOnlyTheLostBooksHadIsStillNotWaitedFor() throws IOException {
+    void aWindowThatOnlyTheLostBooksHadIsNotWaitedForAndItsWinIsChargedOnceMoneyReturns() throws IOException {
         byte[] backup = backUp();
         story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofMillis(3 * WINDOW), Duration.ofHours(1))));
         Bid open = story.holder().want(1).bid();
@@ -238,7 +350,9 @@ class OpenBidsAtRestoreTest {
         story.win(open, 1);
 
         assertThat(story.wins).hasSize(1);
-        expectToFail(() -> assertChargedInTime(1));
+        story.pass(2 * WAIT);
+        charge();
+        assertThat(story.spend().totals()).isEqualTo(totals(1, 0, 1));
     }
 
     @Test
@@ -284,6 +398,7 @@ class OpenBidsAtRestoreTest {
 
     @Test
     void aRestoreWithoutANonceKeepsItsRules() throws IOException {
+        story = new Story(10, 6);
         byte[] backup = backUp();
         story.pass(5 * HOUR);
         List<Bid> open = bids(story.holder().want(10), 12);
@@ -349,13 +464,14 @@ class OpenBidsAtRestoreTest {
 
     @ParameterizedTest(name = "cut before the backup: {0}")
     @ValueSource(booleans = {true, false})
-    void aCutWritesNoneOfThemOffAndLetsNoMoreBeCharged(boolean beforeBackup) throws IOException {
+    void afterARestoreAtFormat6ACutWritesNoneOfThemOffAndLetsNoMoreBeCharged(boolean beforeBackup) throws IOException {
+        story = new Story(10, 6);
         List<Bid> open = bids(story.holder().want(10), 11);
         if (beforeBackup) {
             story.put(Story.campaign(Story.ID, 2, 3L, "UTC", null, null));
         }
 
-        restore(backUp(), NOON + 1_000);
+        restoreAt(6, backUp(), NOON + 1_000);
         story.put(Story.campaign(Story.ID, 1, 2L, "UTC", null, null));
         reload();
         story.notify(atZero(open.getFirst()));
@@ -384,7 +500,7 @@ class OpenBidsAtRestoreTest {
     }
 
     @Test
-    void aNewCutStillWritesOffThoseThatAreNewerThanTheBackup() throws IOException {
+    void thoseFromBeforeANewCutAreChargedOnceTheirBudgetIsStated() throws IOException {
         byte[] backup = backUp();
         story.pass(10_000);
         List<Bid> open = bids(story.holder().want(4), 4);
@@ -394,7 +510,9 @@ class OpenBidsAtRestoreTest {
         open.forEach(bid -> story.win(bid, 1));
 
         assertThat(story.wins).hasSize(4);
-        expectToFail(() -> assertChargedInTime(4));
+        assertThat(story.spend().totals()).isEqualTo(totals(2, 2, 4));
+        settle(10, null);
+        assertThat(story.spend().totals()).isEqualTo(totals(4, 0, 4));
     }
 
     @Test
@@ -518,6 +636,37 @@ class OpenBidsAtRestoreTest {
         assertThat(story.holder().want(1).granted).isOne();
     }
 
+    private void writeOffFive() throws IOException {
+        byte[] backup = backUp();
+        story.put(Story.campaign(20));
+        List<Bid> open = bids(story.holder().want(15), 15);
+        restore(backup, NOON + 1_000);
+        open.forEach(bid -> story.win(bid, 1));
+    }
+
+    private void settle(long dollars, Long totalNanoUsd) {
+        state(dollars, totalNanoUsd, false);
+        charge();
+        state(dollars, totalNanoUsd, true);
+    }
+
+    private void state(long dollars, Long totalNanoUsd, boolean closes) {
+        var statement = new Statement(
+                Story.ID, (int) LocalDate.parse(DAY).toEpochDay(), new Budgets(dollars * DOLLAR, totalNanoUsd));
+        story.apply(new EpochCommand.StateBudgets("ann", List.of(statement), closes));
+    }
+
+    /** It offers every row, and leaves the choice to the books. */
+    private void charge() {
+        story.apply(new EpochCommand.ChargeWriteOffs(
+                story.wins.stream().map(WinRow::notice).toList()));
+    }
+
+    private static Totals totals(long charged, long writtenOffByRestore, long wins) {
+        return new Totals(charged * DOLLAR, 0, 0, 0, wins, 0)
+                .withRestore(BigInteger.valueOf(writtenOffByRestore * DOLLAR));
+    }
+
     private void assertChargedInTime(double dollars) {
         assertThat(story.charged()).isEqualTo(dollars);
         assertThat(story.wins).allMatch(row -> row.timing() == Timing.IN_WINDOW && row.writtenOffNanoUsd() == 0);
@@ -550,9 +699,13 @@ class OpenBidsAtRestoreTest {
 
     /** As a leader does it, in the newest format. */
     private void restore(byte[] backup, long wallMillis) throws IOException {
+        restoreAt(Format.NEWEST, backup, wallMillis);
+    }
+
+    private void restoreAt(int format, byte[] backup, long wallMillis) throws IOException {
         open(backup);
         var restore = new EpochCommand.Restore(wallMillis, 0, nonces.nextLong(1, Long.MAX_VALUE));
-        story.books.apply(CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))), _ -> {});
+        story.books.apply(CommandCodec.encode(new LogEntry(format, List.of(restore))), _ -> {});
         story.upgrade();
     }
 }

@@ -10,6 +10,7 @@ import org.tamberlane.ledger.cli.InitCommand;
 import org.tamberlane.ledger.cli.MembersCommand;
 import org.tamberlane.ledger.cli.ReplaceCommand;
 import org.tamberlane.ledger.cli.RestoreCommand;
+import org.tamberlane.ledger.cli.SettleCommand;
 import org.tamberlane.ledger.cli.UpgradeCommand;
 import org.tamberlane.ledger.cli.VouchCommand;
 import org.tamberlane.node.Node;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Option;
             VouchCommand.class,
             UpgradeCommand.class,
             BackupCommand.class,
-            RestoreCommand.class
+            RestoreCommand.class,
+            SettleCommand.class
         })
 public final class LedgerCommand implements Subcommand, Callable<Integer> {
     /** Bounds the replay after a restart to a few seconds. */

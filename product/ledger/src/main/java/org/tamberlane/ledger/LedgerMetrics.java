@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.consensus.Replica;
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 
@@ -100,7 +102,7 @@ final class LedgerMetrics {
         CounterWithCallback.builder()
                 .name(PREFIX + "written_off_dollars_total")
                 .help("What exchanges have billed and no campaign pays, by reason. Every replica counts the same.")
-                .labelNames("shard", "reason")
+                .labelNames("shard", "reason", "epoch")
                 .callback(counter -> shards.forEach(shard -> reportWrittenOff(shard, counter)))
                 .register(registry);
         GaugeWithCallback.builder()
@@ -118,10 +120,18 @@ final class LedgerMetrics {
 
     private static void reportWrittenOff(HostedShard shard, CounterWithCallback.Callback counter) {
         String number = String.valueOf(shard.books().shard());
-        Totals writtenOff = shard.books().withBooks(books -> books.state().writtenOff());
-        counter.call(writtenOff.aboveBidNanoUsd().doubleValue() / 1e9, number, "above_bid");
-        counter.call(writtenOff.afterLossNanoUsd().doubleValue() / 1e9, number, "after_loss");
-        counter.call(writtenOff.afterWindowNanoUsd().doubleValue() / 1e9, number, "after_window");
+        shard.books().withBooks(books -> {
+            List<EpochSpan> epochs = books.state().epochs();
+            long tag = epochs.getLast().tag();
+            // The count starts from zero at such a restore, so it must be another series.
+            String epoch = epochs.size() > 1 && Bid.isRandomEpoch(tag) ? Long.toString(tag, 36) : "";
+            Totals writtenOff = books.state().writtenOff();
+            counter.call(writtenOff.aboveBidNanoUsd().doubleValue() / 1e9, number, "above_bid", epoch);
+            counter.call(writtenOff.afterLossNanoUsd().doubleValue() / 1e9, number, "after_loss", epoch);
+            counter.call(writtenOff.afterWindowNanoUsd().doubleValue() / 1e9, number, "after_window", epoch);
+            counter.call(writtenOff.restoreNanoUsd().doubleValue() / 1e9, number, "restore", epoch);
+            return books;
+        });
     }
 
     private static void reportHeld(HostedShard shard, GaugeWithCallback.Callback gauge) {

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
@@ -35,6 +36,12 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                 new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), this::replace),
                 new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
                 new Route("POST", PATH + "upgrade", Role.OPERATE, List.of(), this::upgrade),
+                new Route(
+                        "POST",
+                        PATH + "settle",
+                        Role.OPERATE,
+                        List.of(),
+                        new SettleRoute(new Shards(List.copyOf(shards)))::handle),
                 new Route("GET", PATH + "backup", Role.OPERATE, List.of(), this::backup).in(Lane.BACKUP));
     }
 

@@ -23,7 +23,8 @@ public record Spend(
                 Dollars.nanoUsd(json.required("held")),
                 Dollars.nanoUsd(json.required("written_off")),
                 Dollars.nanoUsd(json.required("written_off_after_loss"))
-                        + Dollars.nanoUsd(json.required("written_off_after_window")),
+                        + Dollars.nanoUsd(json.required("written_off_after_window"))
+                        + (json.has("written_off_restore") ? Dollars.nanoUsd(json.get("written_off_restore")) : 0),
                 json.required("wins").asLong());
     }
 

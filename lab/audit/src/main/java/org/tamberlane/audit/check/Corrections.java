@@ -24,7 +24,7 @@ final class Corrections {
     void read(WinLine line) {
         if (line.has("correction")) {
             correct(line);
-        } else if (!(mayBeRepriced(line) || (line.has("late") && line.writtenOff() > 0))
+        } else if (!(mayBeRepriced(line) || ((line.has("late") || line.has("restore")) && line.writtenOff() > 0))
                 || correctableByBidId.putIfAbsent(line.bidId(), line) != null) {
             wins.accept(line);
         }

@@ -52,7 +52,10 @@ final class WriteOffCheck {
         if (uncharged == 0) {
             return;
         }
-        if (!win.wonAfterLoss() && !missedWindow(win)) {
+        if (line.has("restore")) {
+            unjustified.add(() ->
+                    WinCheck.describe(win) + " was written off by a restore, and `ledger settle` has not charged it");
+        } else if (!win.wonAfterLoss() && !missedWindow(win)) {
             unjustified.add(() -> WinCheck.describe(win) + " came in time, but was written off");
         } else if (!line.has("after_final_day") && plainlyHadFreeMoney(line)) {
             unjustified.add(() -> WinCheck.describe(win) + " was written off though its day had free money");

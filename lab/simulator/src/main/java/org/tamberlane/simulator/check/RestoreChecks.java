@@ -9,6 +9,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -87,13 +88,26 @@ public final class RestoreChecks implements Observer {
             if (!row.campaign().equals(bidFor)) {
                 throw new Violation("%s was charged for a bid of %s", row.campaign(), bidFor);
             }
+            if (row.timing() == WinRow.Timing.AFTER_RESTORE && !row.isCorrection() && hadRoomFor(row, books)) {
+                throw new Violation(
+                        "the win of %s was written off, though its budget had room",
+                        row.bid().id());
+            }
             boolean isFromBeforeRestore =
                     row.bid().epoch() != books.state().timeline().terms().epoch();
-            if (isFromBeforeRestore && timely.contains(row.bid().id()) && row.timing() != WinRow.Timing.IN_WINDOW) {
+            if (isFromBeforeRestore
+                    && timely.contains(row.bid().id())
+                    && row.timing().isLate()) {
                 throw new Violation(
                         "the timely win of %s was booked as %s", row.bid().id(), row.recorded());
             }
         }
+    }
+
+    /** As its entry left the day. */
+    private static boolean hadRoomFor(WinRow row, Books books) {
+        DaySpend day = books.reports().spend(row.campaign(), row.day()).orElseThrow();
+        return day.budgetNanoUsd() - day.totals().chargedNanoUsd() - day.heldNanoUsd() >= row.costNanoUsd();
     }
 
     /** No win is on record twice, and each campaign's rows sum to its spend. Returns the ids of the bids on record. */

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.tamberlane.books.BooksSettings;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.check.RestoreChecks;
+import org.tamberlane.simulator.check.SettlementChecks;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
@@ -22,10 +24,11 @@ import org.tamberlane.simulator.world.ShardStore;
 /**
  * Campaigns are made and bid for, backups are taken, and any of them is restored, several times over. Win notices come
  * whenever they like, so also to books that never knew their bids. The ledger may have been down for hours, and one clock
- * may be wrong.
+ * may be wrong. The last restore loses a raise, and the operator settles its write-offs.
  */
 final class RestoreScript extends Script implements Observer {
     private static final long PATIENCE_MILLIS = 25_000;
+    private static final String RAISED = "raised";
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
     /** Every shard's backup, and the bids that had been sent in those books' own past. */
@@ -62,6 +65,7 @@ final class RestoreScript extends Script implements Observer {
         trade();
         stopTrading();
         sendEveryWinAgain();
+        loseARaise();
         world.shards().forEach(shard -> shard.store().rebuild());
     }
 
@@ -91,15 +95,50 @@ final class RestoreScript extends Script implements Observer {
             awaitBids(campaigns(), Math.max(restoredWaitUntilMillis - scheduler.millis(), PATIENCE_MILLIS));
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
-                backups.add(new Backup(
-                        scheduler.millis(),
-                        world.shards().stream()
-                                .map(shard -> shard.store().backup())
-                                .toList(),
-                        List.copyOf(pastBids)));
+                backups.add(backUp());
             }
         }
         dice.pick(world.shards()).store().capture();
+    }
+
+    private Backup backUp() {
+        return new Backup(
+                scheduler.millis(),
+                world.shards().stream().map(shard -> shard.store().backup()).toList(),
+                List.copyOf(pastBids));
+    }
+
+    private void loseARaise() {
+        operator.setStopped(false);
+        operator.put(campaign(RAISED, "3", "0"));
+        awaitEdits();
+        Backup backup = backUp();
+        operator.put(campaign(RAISED, "3", "1000"));
+        awaitBids(List.of(RAISED), PATIENCE_MILLIS);
+        for (int left = dice.count(5, 50); left > 0; left--) {
+            dice.pick(world.bidders()).bid(RAISED);
+            scheduler.runFor(20);
+        }
+        restore(backup);
+        awaitEdits();
+        sendEveryWinAgain();
+        var settlement = new SettlementChecks(world, RAISED);
+        long billNanoUsd = settlement.writtenOffNanoUsd();
+        if (dice.chance(0.5)) {
+            trace("the raise is made again, by just what was written off");
+            operator.put(campaign(RAISED, "3", Money.format(billNanoUsd)));
+            scheduler.runFor(restoredWaitUntilMillis - scheduler.millis() + 5_000);
+            settlement.checkNothingIsGranted();
+        }
+        settlement.settle(dice.between(0, billNanoUsd));
+        settlement.settle(dice.between(billNanoUsd, 2 * billNanoUsd));
+        checks.checkWinLogs();
+    }
+
+    private void awaitEdits() {
+        if (!scheduler.runUntil(operator::isDone, PATIENCE_MILLIS)) {
+            throw new Stall("an edit is not acknowledged");
+        }
     }
 
     private void restore(Backup backup) {

@@ -178,9 +178,11 @@ public final class ShardLog {
             commit(uncommitted.remove().entry);
         }
         uncommitted.clear();
-        if (awaitsRestore) {
+        long nonce = new SplittableRandom(world.scheduler().millis()).nextLong(1, Long.MAX_VALUE);
+        if (books().state().awaitsFounding()) {
+            commit(List.of(new EpochCommand.Found(nonce)));
+        } else if (awaitsRestore) {
             awaitsRestore = false;
-            long nonce = new SplittableRandom(world.scheduler().millis()).nextLong(1, Long.MAX_VALUE);
             commit(List.of(
                     new EpochCommand.Restore(medianWallMillis(), store.winLog().size(), nonce)));
         }

@@ -162,6 +162,48 @@ final class LeaseMutants {
                                 new Edit("books/state/Charges", "timeline.restoreWait.awaits(notice)", "false"))
                         .in(Scenario.RESTORES),
                 new Mutant(
+                                "a win that a restore leaves unpaid is written off as such",
+                                new Edit(
+                                        "books/state/RestoreWait",
+                                        "return awaitsStatements && hasReleased(bid)",
+                                        "return false && hasReleased(bid)"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a restore's write-offs count against the budget",
+                                new Edit(
+                                        "books/state/Day",
+                                        "all.uncoveredNanoUsd()",
+                                        "all.withRestore(BigInteger.ZERO).uncoveredNanoUsd()"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a settlement charges no more than is stated",
+                                new Edit(
+                                        "books/state/RestoreWriteOffs",
+                                        "win.uncoveredNanoUsd() <= roomNanoUsd(book, day)",
+                                        "true"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a settlement goes by the stated budget",
+                                new Edit(
+                                        "books/state/RestoreWriteOffs",
+                                        "stated == null ? day.budgetNanoUsd()",
+                                        "true ? day.budgetNanoUsd()"))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a settlement charges a win once",
+                                new Edit(
+                                        "books/state/RestoreWriteOffs",
+                                        "known.replace(notice, WinState.of(after, false, false));",
+                                        ""))
+                        .in(Scenario.RESTORES),
+                new Mutant(
+                                "a statement goes on record",
+                                new Edit(
+                                        "books/state/RestoreWriteOffs",
+                                        "record(command.actor(), statement, book);",
+                                        ""))
+                        .in(Scenario.RESTORES),
+                new Mutant(
                                 "a restore ages no bid",
                                 new Edit(
                                         "books/state/EpochHandler",

@@ -109,7 +109,8 @@ final class Diagnosis {
             obstacles.add(new Obstacle("daily_budget_spent", "Today's budget is spent."));
         } else if (standing.spentByWriteOffs()) {
             obstacles.add(new Obstacle(
-                    "budget_written_off", "The rest of its budget went to wins that an exchange billed too late."));
+                    "budget_written_off",
+                    "The rest of its budget went to wins that were written off, as late or after a restore."));
         } else if (standing.freeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
             obstacles.add(
                     standing.limitedByOtherDates()

@@ -1,6 +1,7 @@
 package org.tamberlane.admin.finance;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,12 @@ record FieldChange(
         Budgets after = change.budgets();
         addAmount("daily_budget", before == null ? null : before.dailyNanoUsd(), after.dailyNanoUsd(), fields);
         addAmount("total_budget", before == null ? null : before.totalNanoUsd(), after.totalNanoUsd(), fields);
+        CampaignChange.Statement stated = change.stated();
+        if (stated != null) {
+            String day = "." + LocalDate.ofEpochDay(stated.epochDay());
+            addAmount("stated.daily_budget" + day, null, stated.budgets().dailyNanoUsd(), fields);
+            addAmount("stated.total_budget" + day, null, stated.budgets().totalNanoUsd(), fields);
+        }
         if (!change.others().isEmpty()) {
             Settings from = change.others().getFirst();
             Settings to = change.others().getLast();

@@ -18,13 +18,13 @@ record Sum(
         BigInteger aboveBid,
         BigInteger afterLoss,
         BigInteger afterWindow,
+        BigInteger restore,
         long wins,
         long lateWins,
         BigInteger refused,
         BigInteger refusedEarlier) {
 
-    /** The columns that an exchange has too. */
-    static final List<String> WIN_COLUMNS = List.of(
+    private static final List<String> SHARED_COLUMNS = List.of(
             "charged",
             "written_off",
             "written_off_above_bid",
@@ -34,8 +34,14 @@ record Sum(
             "late_wins",
             "final");
 
+    /** The columns of an exchange. A new one goes last in both lists, for readers that count them. */
+    static final List<String> WIN_COLUMNS = Stream.concat(SHARED_COLUMNS.stream(), Stream.of("written_off_restore"))
+            .toList();
+
     static final List<String> COLUMNS = Stream.of(
-                    List.of("budget", "limit", "held"), WIN_COLUMNS, List.of("refused", "refused_earlier"))
+                    List.of("budget", "limit", "held"),
+                    SHARED_COLUMNS,
+                    List.of("refused", "refused_earlier", "written_off_restore"))
             .flatMap(List::stream)
             .toList();
 
@@ -56,6 +62,7 @@ record Sum(
                 totals.aboveBidNanoUsd(),
                 totals.afterLossNanoUsd(),
                 totals.afterWindowNanoUsd(),
+                totals.restoreNanoUsd(),
                 totals.wins(),
                 totals.lateWins(),
                 BigInteger.valueOf(refused.nanoUsd()),
@@ -71,6 +78,7 @@ record Sum(
                 aboveBid.add(other.aboveBid),
                 afterLoss.add(other.afterLoss),
                 afterWindow.add(other.afterWindow),
+                restore.add(other.restore),
                 wins + other.wins,
                 lateWins + other.lateWins,
                 refused.add(other.refused),
@@ -80,14 +88,19 @@ record Sum(
     /** Writes {@link #COLUMNS}. */
     void write(Table table, boolean isFinal) throws IOException {
         table.money(budget).money(limit).money(held);
-        writeWins(table, isFinal);
-        table.money(refused).money(refusedEarlier);
+        writeShared(table, isFinal);
+        table.money(refused).money(refusedEarlier).money(restore);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */
     void writeWins(Table table, boolean isFinal) throws IOException {
+        writeShared(table, isFinal);
+        table.money(restore);
+    }
+
+    private void writeShared(Table table, boolean isFinal) throws IOException {
         table.money(charged)
-                .money(aboveBid.add(afterLoss).add(afterWindow))
+                .money(aboveBid.add(afterLoss).add(afterWindow).add(restore))
                 .money(aboveBid)
                 .money(afterLoss)
                 .money(afterWindow)

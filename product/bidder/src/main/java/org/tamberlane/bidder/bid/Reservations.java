@@ -181,7 +181,8 @@ final class Reservations implements Buyer {
         }
         if (shard.idPrefixLease != permit.lease()) {
             shard.idPrefixLease = permit.lease();
-            shard.idPrefix = idPrefix(shardNumber, permit.lease(), thread).getBytes(US_ASCII);
+            shard.idPrefix = idPrefix(shardNumber, permit.epoch(), permit.lease(), thread)
+                    .getBytes(US_ASCII);
         }
 
         Held money = spare == null ? new Held() : spare;

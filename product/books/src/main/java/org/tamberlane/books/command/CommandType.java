@@ -23,7 +23,10 @@ public enum CommandType {
     COUNT_BIDS,
     COPY_TURNS,
     RESTART_PLAN,
-    REAFFIRM;
+    REAFFIRM,
+    FOUND,
+    STATE_BUDGETS,
+    CHARGE_WRITE_OFFS;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -39,6 +42,9 @@ public enum CommandType {
             case RESTORE -> EpochCommand.Restore.read(in);
             case MARK_SCARCE -> PacerCommand.MarkScarce.read(in);
             case LEARN_ZONES -> TimeCommand.LearnZones.read(in);
+            case FOUND -> EpochCommand.Found.read(in);
+            case STATE_BUDGETS -> EpochCommand.StateBudgets.read(in);
+            case CHARGE_WRITE_OFFS -> EpochCommand.ChargeWriteOffs.read(in);
             case UPGRADE -> EpochCommand.Upgrade.read(in);
             case KEEP -> NoticeCommand.Keep.read(in);
             case SET_STANDING -> PacerCommand.SetStanding.read(in);

@@ -1,19 +1,22 @@
 package org.tamberlane.books.command;
 
+import java.util.List;
+import org.tamberlane.books.history.CampaignChange.Statement;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** Starts a new epoch or a new format. */
+/** Starts a new epoch or a new format, or settles what a restore left unpaid. */
 public sealed interface EpochCommand extends Command {
     /**
      * Starts a new epoch on books that were read from a backup: ends every lease, stops bidding, and moves lease ids,
      * feed sequences and ledger time past any that the lost entries can have used. The result is {@link
      * Result.Restored}.
      *
-     * @param wallMillis the time of the restore, and the new epoch's tag
+     * @param wallMillis the time of the restore
      * @param winLogEnd where the backup's win log ends
-     * @param nonce a positive number that the leader draws, which parts two restores of one backup
+     * @param nonce a positive number that the leader draws, which parts two restores of one backup and makes the epoch's tag
      */
     record Restore(long wallMillis, long winLogEnd, long nonce) implements EpochCommand {
         /** Of a restore that an earlier build logged, whose rules stay in force until the next. */
@@ -38,6 +41,61 @@ public sealed interface EpochCommand extends Command {
 
         static Restore read(WireReader in) {
             return new Restore(in.amount(), in.more() ? in.amount() : 0, in.more() ? in.amount() : NO_NONCE);
+        }
+    }
+
+    /** Gives books that are still empty their first epoch, by a positive number that the leader draws. */
+    record Found(long nonce) implements EpochCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.FOUND;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(nonce);
+        }
+
+        static Found read(WireReader in) {
+            return new Found(in.amount());
+        }
+    }
+
+    /**
+     * Takes an operator's word for the budgets of days that have write-offs of a restore. Other days are passed over.
+     *
+     * @param closes false before the days' wins are charged, and true after that, which lets them become final
+     */
+    record StateBudgets(String actor, List<Statement> statements, boolean closes) implements EpochCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.STATE_BUDGETS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(actor).records(statements, Statement::write).flag(closes);
+        }
+
+        static StateBudgets read(WireReader in) {
+            return new StateBudgets(in.text(), in.records(Statement::read), in.flag());
+        }
+    }
+
+    /** Charges those of these wins that a restore wrote off, and that their days' stated budgets have room for. */
+    record ChargeWriteOffs(List<Notice> wins) implements EpochCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.CHARGE_WRITE_OFFS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.records(wins, Notice::write);
+        }
+
+        static ChargeWriteOffs read(WireReader in) {
+            return new ChargeWriteOffs(in.records(Notice::read));
         }
     }
 

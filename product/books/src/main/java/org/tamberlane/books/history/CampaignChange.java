@@ -19,6 +19,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param day the first day to which it applied
  * @param budgetsBefore null for a creation, or for the oldest change that an earlier release had kept
  * @param others the other settings before and after, or none if only budgets changed
+ * @param stated if it was no edit, but an operator's statement after a restore
  */
 public record CampaignChange(
         long version,
@@ -27,9 +28,32 @@ public record CampaignChange(
         LocalDate day,
         @Nullable Budgets budgetsBefore,
         Budgets budgets,
-        List<Settings> others) {
+        List<Settings> others,
+        @Nullable Statement stated) {
     /** Versions count from 1, and from far above this after a restore. */
     public static final long LEAST_RESTORED_VERSION = 1L << 32;
+
+    public CampaignChange(
+            long version,
+            String actor,
+            long wallMillis,
+            LocalDate day,
+            @Nullable Budgets budgetsBefore,
+            Budgets budgets,
+            List<Settings> others) {
+        this(version, actor, wallMillis, day, budgetsBefore, budgets, others, null);
+    }
+
+    /** The budgets that a campaign had on a day in the ledger that was lost. With no total, the one in force holds. */
+    public record Statement(String campaign, int epochDay, Budgets budgets) {
+        public static void write(WireWriter out, Statement statement) {
+            statement.budgets.write(out.text(statement.campaign).number(statement.epochDay));
+        }
+
+        public static Statement read(WireReader in) {
+            return new Statement(in.text(), in.index(), Budgets.read(in));
+        }
+    }
 
     public boolean isCreation() {
         return budgetsBefore == null && (version == 1 || version >= LEAST_RESTORED_VERSION);
@@ -113,6 +137,9 @@ public record CampaignChange(
         }
         budgets.write(out);
         out.records(others, Settings::write);
+        if (stated != null) {
+            out.record(stated, Statement::write);
+        }
     }
 
     static CampaignChange read(LocalDate day, WireReader in) {
@@ -123,6 +150,7 @@ public record CampaignChange(
                 day,
                 in.flag() ? Budgets.read(in) : null,
                 Budgets.read(in),
-                in.records(Settings::read));
+                in.records(Settings::read),
+                in.more() ? in.record(Statement::read) : null);
     }
 }

@@ -14,6 +14,7 @@ import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.books.state.Unsettled;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Stops;
@@ -71,6 +72,25 @@ public final class Reports {
                                 .minusDays(state.timeline().settings().historyDays()),
                         spend(book, day -> day.epochDay() <= book.today().epochDay()),
                         spend(book, day -> day.epochDay() > book.today().epochDay())));
+    }
+
+    public List<UnsettledDay> unsettledDays(String id) {
+        List<UnsettledDay> days = new ArrayList<>();
+        book(id).ifPresent(book -> {
+            for (Day day : book.recentDays()) {
+                Unsettled unsettled = day.unsettled();
+                if (unsettled != null && !day.isFinal(state.timeline().oldestStampMillis())) {
+                    days.add(new UnsettledDay(
+                            spend(book, day),
+                            unsettled.stated() == null
+                                    ? day.budgetNanoUsd()
+                                    : unsettled.stated().dailyNanoUsd(),
+                            unsettled.fromRow(),
+                            unsettled.stage() == Unsettled.Stage.CLOSED));
+                }
+            }
+        });
+        return days;
     }
 
     public Optional<Standing> standing(String id) {

@@ -67,8 +67,12 @@ final class Charges {
             return win;
         }
         long covered = chargeUnheld(notice, afterLoss, book, day, price) ? price : 0;
-        Timing timing =
-                covered == price && timeline.restoreWait.awaits(notice) ? Timing.IN_WINDOW : Timing.AFTER_WINDOW;
+        Timing timing = Timing.AFTER_WINDOW;
+        if (covered == price && timeline.restoreWait.awaits(notice)) {
+            timing = Timing.IN_WINDOW;
+        } else if (covered < price && timeline.restoreWait.mayHaveLostBudgetOf(notice)) {
+            timing = Timing.AFTER_RESTORE;
+        }
         return RecordedWin.of(notice, day.epochDay(), covered, afterLoss ? Timing.AFTER_LOSS : timing);
     }
 
@@ -115,12 +119,16 @@ final class Charges {
                 && chargeUnheld(notice, afterLoss, book, day, price - paid)) {
             paid = price;
         }
+        boolean awaitsStatement = price > paid
+                && ofItsDay
+                && before.timing() != Timing.AFTER_LOSS
+                && timeline.restoreWait.mayHaveLostBudgetOf(notice);
         var after = new RecordedWin(
                 before.day(),
                 cost,
                 Math.min(price, paid),
                 cost - price,
-                before.timing(),
+                awaitsStatement ? Timing.AFTER_RESTORE : before.timing(),
                 reprices ? notice.kind() : before.basis());
         if (keeps && after.mayBeRepriced()) {
             kept.keep(notice, paid - after.chargedNanoUsd());

@@ -48,37 +48,4 @@ final class Corrections {
             }
         }
     }
-
-    /** Charges those of a campaign's {@link OwedWins} that its budgets now have room for. */
-    void chargeOwed(CampaignBook book, WinSink winLog) {
-        timeline.restoreWait.owed.settle(book.number(), notice -> chargeOwed(notice, book, winLog));
-    }
-
-    /** Returns false if the win must go on waiting. */
-    private boolean chargeOwed(NoticeFields notice, CampaignBook book, WinSink winLog) {
-        Day day = book.changeableDay(notice.day());
-        if (day == null) {
-            return true;
-        }
-        if (book.budget.uncommittedNanoUsd(day) == 0) {
-            return false;
-        }
-        WinState state = known.get(notice);
-        RecordedWin before = state == null || state.doubtful() ? null : state.win();
-        if (before == null
-                || !before.isWrittenOffAsLate()
-                || before.day() != notice.day()
-                || !totals.shows(day, before, notice)) {
-            return true;
-        }
-        if (before.uncoveredNanoUsd() > book.budget.uncommittedNanoUsd(day)) {
-            return false;
-        }
-        book.beforeChange();
-        book.budget.move(day, before.uncoveredNanoUsd(), 0);
-        RecordedWin after = before.chargedInFull();
-        known.replace(notice, WinState.of(after, false, false));
-        totals.logCorrection(notice, before, after, false, book, day, winLog);
-        return true;
-    }
 }

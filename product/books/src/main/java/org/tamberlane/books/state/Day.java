@@ -36,6 +36,10 @@ public final class Day {
 
     private Refused refused = Refused.NONE;
 
+    /** Null unless a restore has written off some of its wins. */
+    @Nullable
+    Unsettled unsettled;
+
     long endMillis;
     private long budgetNanoUsd;
     long replannedMillis;
@@ -169,13 +173,20 @@ public final class Day {
         return all;
     }
 
+    public @Nullable Unsettled unsettled() {
+        return unsettled;
+    }
+
     public Refused refused() {
         return refused;
     }
 
-    /** Whether nothing is held, and any further notice would be past the horizon. */
+    /** Whether nothing is held or awaits an operator, and any further notice would be past the horizon. */
     public boolean isFinal(long oldestStampMillis) {
-        return lastStampMillis < oldestStampMillis && heldNanoUsd() == 0 && !awaited;
+        return lastStampMillis < oldestStampMillis
+                && heldNanoUsd() == 0
+                && (unsettled == null || unsettled.stage() == Unsettled.Stage.CLOSED)
+                && !awaited;
     }
 
     int row() {
@@ -236,11 +247,13 @@ public final class Day {
         return totals.size() > 0 || !refused.equals(Refused.NONE);
     }
 
-    /** Must follow each change of what its totals show as written off for lateness. */
+    /** Must follow each change of what its totals show as written off for want of money. */
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        BigInteger late =
-                all.afterLossNanoUsd().add(all.afterWindowNanoUsd()).add(BigInteger.valueOf(refused.nanoUsd()));
+        BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd()));
+        if (all.restoreNanoUsd().signum() == 0) {
+            unsettled = null;
+        }
         sums.rows.set(
                 row,
                 Sums.LATE_WRITE_OFFS,
@@ -261,12 +274,15 @@ public final class Day {
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
         boolean wasFalse = lastRealMillis != RUNNING || chargedOnEarlierDaysNanoUsd > 0;
-        if (credits.size() > 0 || !refused.equals(Refused.NONE) || wasFalse) {
+        if (credits.size() > 0 || !refused.equals(Refused.NONE) || wasFalse || unsettled != null) {
             Totals.writeByExchange(out, credits.toMap());
             refused.write(out);
         }
-        if (wasFalse) {
+        if (wasFalse || unsettled != null) {
             out.number(lastRealMillis).number(chargedOnEarlierDaysNanoUsd);
+        }
+        if (unsettled != null) {
+            out.record(unsettled, (item, each) -> each.write(item));
         }
     }
 
@@ -297,6 +313,7 @@ public final class Day {
             day.lastRealMillis = in.amount();
             day.chargedOnEarlierDaysNanoUsd = in.amount();
         }
+        day.unsettled = in.more() ? in.record(Unsettled::read) : null;
         return day;
     }
 }

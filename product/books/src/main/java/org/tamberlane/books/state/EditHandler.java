@@ -33,14 +33,14 @@ final class EditHandler {
         };
     }
 
-    /** A raise pays for the wins that are owed before any of it can be granted. */
+    /** After a restore at format 6, a raise pays for the wins that are owed before any of it can be granted. */
     private Result edit(EditCommand.Edit edit, WinSink winLog) {
         Result result = edits.apply(edit);
         if (result instanceof Result.Edited(List<WriteOutcome> written, var _)) {
             for (int i = 0; i < written.size(); i++) {
                 if (written.get(i).kind() == WriteOutcome.Kind.UPDATED) {
                     String id = edit.writes().get(i).campaign().id();
-                    outcomes.corrections.chargeOwed(
+                    outcomes.restoreWriteOffs.chargeOwed(
                             Objects.requireNonNull(campaigns.byId().get(id)), winLog);
                 }
             }

@@ -1,11 +1,13 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
 
-/** Applies restores and upgrades. */
+/** Applies foundings, restores, their settling, and upgrades. */
 final class EpochHandler {
     /** After a restore, ids count on from the wall time at rates that no shard reaches. */
     private static final long LEASE_IDS_PER_SECOND = 64;
@@ -40,9 +42,23 @@ final class EpochHandler {
         time = state.time;
     }
 
-    Result apply(EpochCommand command) {
+    Result apply(EpochCommand command, WinSink winLog) {
         return switch (command) {
             case EpochCommand.Restore restore -> restore(restore);
+            case EpochCommand.Found found -> {
+                if (timeline.wallMillis() == 0) {
+                    epochs.found(Bid.randomEpoch(found.nonce()));
+                }
+                yield Result.DONE;
+            }
+            case EpochCommand.StateBudgets budgets -> {
+                outcomes.restoreWriteOffs.state(budgets);
+                yield Result.DONE;
+            }
+            case EpochCommand.ChargeWriteOffs wins -> {
+                outcomes.restoreWriteOffs.charge(wins, winLog);
+                yield Result.DONE;
+            }
             case EpochCommand.Upgrade upgrade -> {
                 raiseFormat(upgrade.format());
                 yield Result.DONE;
@@ -83,11 +99,16 @@ final class EpochHandler {
             boolean clockIsBehind = leaseFloor <= foreignFrom;
             long firstLease =
                     leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
+            long tag = restore.wallMillis();
+            if (timeline.format() >= Format.RANDOM_EPOCHS && restore.nonce() != EpochCommand.Restore.NO_NONCE) {
+                tag = Bid.randomEpoch(restore.nonce());
+                outcomes.totals.writtenOff = Totals.NONE;
+            }
             epoch = epochs.add(
-                    new Epochs.Restore(firstLease, known, restore.wallMillis(), restore.winLogEnd(), foreignFrom));
+                    new Epochs.Restore(firstLease, known, tag, restore.winLogEnd(), foreignFrom, restore.wallMillis()));
         } else {
             long firstLease = leases.expireAll(leaseFloor);
-            epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease));
+            epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease, 0));
         }
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
         switches.stopEverything();

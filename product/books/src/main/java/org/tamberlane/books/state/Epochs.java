@@ -12,7 +12,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * Where these books come from: their founding, and each restore since. Books restored from different backups, or founded
  * anew, use the same campaign numbers and win rows for different things. So each epoch has a tag, which bids and cursors
- * carry: the millisecond in which it began, as a name only, so that a wrong clock does no harm.
+ * carry. It is a {@linkplain Bid#randomEpoch random number}, or before format 7 the millisecond in which the epoch began.
  */
 final class Epochs {
     /** Bids and cursors from before this many restores are refused, like those of other books. */
@@ -28,7 +28,7 @@ final class Epochs {
      * @param winLogEnd where the backup's win log ended
      * @param foreignFromLease the last epoch's leases all lie below this, and this one's start at {@code firstLease}
      */
-    record Restore(long firstLease, int campaigns, long tag, long winLogEnd, long foreignFromLease) {}
+    record Restore(long firstLease, int campaigns, long tag, long winLogEnd, long foreignFromLease, long wallMillis) {}
 
     void found(long tag) {
         if (foundingTag == Bid.UNTAGGED && restores.isEmpty()) {
@@ -47,6 +47,11 @@ final class Epochs {
 
     long tag() {
         return restores.isEmpty() ? foundingTag : restores.getLast().tag();
+    }
+
+    /** Where this epoch's part of the win log begins. */
+    long firstRow() {
+        return restores.isEmpty() ? 0 : restores.getLast().winLogEnd();
     }
 
     /** Whether the bid's campaign number means here what it meant when the bid was made. */
@@ -73,7 +78,10 @@ final class Epochs {
     boolean mayHaveMissedDayOf(NoticeFields notice, long wallMillis) {
         return !restores.isEmpty()
                 && notice.epoch() != tag()
-                && notice.day() <= TimeUnit.MILLISECONDS.toDays(Math.max(tag(), wallMillis)) + 2;
+                && notice.day()
+                        <= TimeUnit.MILLISECONDS.toDays(
+                                        Math.max(restores.getLast().wallMillis(), wallMillis))
+                                + 2;
     }
 
     /** Oldest first. */
@@ -89,13 +97,13 @@ final class Epochs {
     }
 
     void writeRestores(WireWriter out) {
-        out.records(
-                restores,
-                (item, restore) -> item.number(restore.firstLease())
-                        .number(restore.campaigns())
-                        .number(restore.tag())
-                        .number(restore.winLogEnd())
-                        .number(restore.foreignFromLease()));
+        out.records(restores, (item, restore) -> {
+            item.number(restore.firstLease()).number(restore.campaigns()).number(restore.tag());
+            item.number(restore.winLogEnd()).number(restore.foreignFromLease());
+            if (Bid.isRandomEpoch(restore.tag())) {
+                item.number(restore.wallMillis());
+            }
+        });
     }
 
     void readRestores(WireReader in) {
@@ -119,8 +127,10 @@ final class Epochs {
     private static Restore readRestore(WireReader in) {
         long firstLease = in.amount();
         int campaigns = in.index();
-        return in.more()
-                ? new Restore(firstLease, campaigns, in.number(), in.amount(), in.amount())
-                : new Restore(firstLease, campaigns, Bid.UNTAGGED, 0, firstLease);
+        if (!in.more()) {
+            return new Restore(firstLease, campaigns, Bid.UNTAGGED, 0, firstLease, 0);
+        }
+        long tag = in.number();
+        return new Restore(firstLease, campaigns, tag, in.amount(), in.amount(), in.more() ? in.amount() : tag);
     }
 }

@@ -24,7 +24,8 @@ final class Outcomes {
     final PastHorizons horizons = new PastHorizons();
     final WinTotals totals;
     final RefusedNotices refused;
-    final Corrections corrections;
+    final RestoreWriteOffs restoreWriteOffs;
+    private final Corrections corrections;
     private final FirstWins firstWins;
     private final UnarchivedWins unarchived;
     private final RefusedBills refusedBills;
@@ -43,6 +44,7 @@ final class Outcomes {
         totals = new WinTotals(timeline);
         refused = new RefusedNotices(timeline, totals);
         corrections = new Corrections(timeline, known, lost, charges, totals);
+        restoreWriteOffs = new RestoreWriteOffs(timeline, history, campaigns, known, totals);
         firstWins = new FirstWins(timeline, known, lost, charges, refusedBills, totals);
         unarchived = new UnarchivedWins(timeline, won, lost, correctable, recent, charges, totals);
     }
@@ -149,6 +151,7 @@ final class Outcomes {
         refused.write(out.number(totals.rows));
         totals.writtenOff.write(out);
         refused.recent.write(out);
+        totals.writtenOff.writeRestore(out);
     }
 
     void read(WireReader in) {
@@ -160,6 +163,7 @@ final class Outcomes {
         if (in.more()) {
             refused.recent.read(in);
         }
+        totals.writtenOff = totals.writtenOff.readRestore(in);
     }
 
     private boolean winsLast() {

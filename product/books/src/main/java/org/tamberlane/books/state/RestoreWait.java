@@ -2,9 +2,9 @@ package org.tamberlane.books.state;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.tamberlane.books.history.CampaignChange;
+import org.tamberlane.books.released.LimitsBeforeCut;
+import org.tamberlane.books.released.OwedWins;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -29,18 +29,6 @@ final class RestoreWait {
         OVER
     }
 
-    /** The most that a campaign's open bids and charges can come to, on one day and in all. */
-    private record Limits(long dailyNanoUsd, long totalNanoUsd) {
-        Limits max(Limits other) {
-            return new Limits(Math.max(dailyNanoUsd, other.dailyNanoUsd), Math.max(totalNanoUsd, other.totalNanoUsd));
-        }
-    }
-
-    /** By campaign, where its budgets may have been cut below them. */
-    private final SortedMap<Integer, Limits> limitsBeforeCut = new TreeMap<>();
-
-    final OwedWins owed = new OwedWins();
-
     private final Timeline timeline;
     private Stage stage = Stage.NO_RESTORE;
     private int campaigns;
@@ -54,7 +42,7 @@ final class RestoreWait {
 
     private long startMillis;
 
-    /** The ledger time of the oldest such restore. */
+    /** The ledger time of the oldest such restore, which only 0.2.0-beta.2 reads. */
     private long firstStartMillis = Long.MAX_VALUE;
 
     /** The longest that the backup or the fleet file since has had, as the lost books may have had either. */
@@ -66,13 +54,20 @@ final class RestoreWait {
     /** Whether a restore has had a nonce. Until then no win is {@link #owed}, and no refusal counts ahead of its stamp. */
     private boolean hadNonce;
 
+    /** False after a restore at format 6, which went by the next two fields in place of an operator's statement. */
+    private boolean awaitsStatements;
+
+    final OwedWins owed = new OwedWins();
+    private final LimitsBeforeCut limitsBeforeCut = new LimitsBeforeCut();
+
     RestoreWait(Timeline timeline) {
         this.timeline = timeline;
     }
 
     /** @param firstNewLease that of the new epoch */
     void begin(List<CampaignBook> books, long firstNewLease, boolean hasNonce) {
-        hadNonce |= hasNonce;
+        awaitsStatements = timeline.format() >= Format.RESTORE_WRITE_OFFS;
+        hadNonce |= hasNonce || awaitsStatements;
         if (!isOn()) {
             openFromMillis = timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
             windowMillis = 0;
@@ -123,48 +118,14 @@ final class RestoreWait {
         return hasReleased(bid) && bid.stampMillis() >= openFromMillis && holdsBack(bid.campaign());
     }
 
-    /** Must follow the write-off of a win for want of money. */
-    void noteUnpaid(NoticeFields notice) {
-        if (hadNonce && awaits(notice)) {
-            owed.add(notice, timeline.settings().shards());
-        }
+    /** Whether this bid may have been open at a restore, under budgets and a window that only an operator can know. */
+    boolean mayHaveLostBudgetOf(NoticeFields bid) {
+        return awaitsStatements && hasReleased(bid) && bid.stampMillis() >= openFromMillis;
     }
 
     /** Whether a refusal of this bid's win counts against its budgets, though its stamp may not have passed the horizon. */
     boolean countsRefusalOf(NoticeFields bid) {
         return hadNonce && hasReleased(bid);
-    }
-
-    /** Must come before an edit of the campaign, since a cut can't recall the open bids. */
-    void noteLimits(CampaignBook book) {
-        if (holdsBack(book.number())) {
-            long daily = book.recentDays().stream()
-                    .filter(day -> day.heldNanoUsd() > 0)
-                    .mapToLong(Day::committedNanoUsd)
-                    .reduce(book.terms.dailyNanoUsd(), Math::max);
-            long total = Math.max(book.terms.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
-            limitsBeforeCut.merge(book.number(), new Limits(daily, total), Limits::max);
-        }
-    }
-
-    /**
-     * Whether an awaited bid may be charged this much more, though a cut has left too little in the budgets. One that is
-     * newer than the backup may not, as the cut may be one that the restore lost, and older than the bid.
-     */
-    boolean fitsBeforeCut(NoticeFields bid, CampaignBook book, Day day, long nanoUsd) {
-        Limits limits = limitsBeforeCut.get(book.number());
-        return limits != null
-                && awaits(bid)
-                && bid.stampMillis() <= lastStampMillis
-                && nanoUsd <= Math.max(limits.dailyNanoUsd, day.budgetNanoUsd()) - day.committedNanoUsd()
-                && nanoUsd
-                        <= Math.max(limits.totalNanoUsd, book.terms.totalNanoUsd())
-                                - book.budget.lifetimeCommittedNanoUsd();
-    }
-
-    private static boolean holdsMoreThanItsBudget(CampaignBook book) {
-        return book.budget.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
-                || book.recentDays().stream().anyMatch(day -> day.committedNanoUsd() > day.budgetNanoUsd());
     }
 
     /**
@@ -188,14 +149,12 @@ final class RestoreWait {
     void write(WireWriter out) {
         out.choice(stage).number(campaigns).number(firstLease).number(openFromMillis);
         out.number(lastStampMillis).number(startMillis).number(windowMillis).bytes(claimed.toByteArray());
-        out.number(firstStartMillis)
-                .list(
-                        limitsBeforeCut.entrySet(),
-                        (item, each) -> item.number(each.getKey())
-                                .number(each.getValue().dailyNanoUsd)
-                                .number(each.getValue().totalNanoUsd));
+        limitsBeforeCut.write(out.number(firstStartMillis));
         if (hadNonce) {
             owed.write(out);
+        }
+        if (awaitsStatements) {
+            out.flag(true);
         }
     }
 
@@ -209,12 +168,53 @@ final class RestoreWait {
         windowMillis = in.amount();
         claimed = BitSet.valueOf(in.bytes());
         firstStartMillis = in.amount();
-        for (int left = in.index(); left > 0; left--) {
-            limitsBeforeCut.put(in.index(), new Limits(in.amount(), in.amount()));
-        }
+        limitsBeforeCut.read(in);
         hadNonce = in.more();
         if (hadNonce) {
             owed.read(in);
         }
+        awaitsStatements = in.more() && in.flag();
+    }
+
+    // The rest acts only after a restore at format 6.
+
+    /** Must follow the write-off of a win for want of money. */
+    void noteUnpaid(NoticeFields notice) {
+        if (!awaitsStatements && hadNonce && awaits(notice)) {
+            owed.add(notice, timeline.settings().shards());
+        }
+    }
+
+    /** Must come before an edit of the campaign, since a cut can't recall the open bids. */
+    void noteLimits(CampaignBook book) {
+        if (!awaitsStatements && holdsBack(book.number())) {
+            long daily = book.recentDays().stream()
+                    .filter(day -> day.heldNanoUsd() > 0)
+                    .mapToLong(Day::committedNanoUsd)
+                    .reduce(book.terms.dailyNanoUsd(), Math::max);
+            long total = Math.max(book.terms.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
+            limitsBeforeCut.note(book.number(), daily, total);
+        }
+    }
+
+    /**
+     * Whether an awaited bid may be charged this much more, though a cut has left too little in the budgets. One that is
+     * newer than the backup may not, as the cut may be one that the restore lost, and older than the bid.
+     */
+    boolean fitsBeforeCut(NoticeFields bid, CampaignBook book, Day day, long nanoUsd) {
+        LimitsBeforeCut.Limits limits = limitsBeforeCut.of(book.number());
+        return limits != null
+                && !awaitsStatements
+                && awaits(bid)
+                && bid.stampMillis() <= lastStampMillis
+                && nanoUsd <= Math.max(limits.dailyNanoUsd(), day.budgetNanoUsd()) - day.committedNanoUsd()
+                && nanoUsd
+                        <= Math.max(limits.totalNanoUsd(), book.terms.totalNanoUsd())
+                                - book.budget.lifetimeCommittedNanoUsd();
+    }
+
+    private static boolean holdsMoreThanItsBudget(CampaignBook book) {
+        return book.budget.lifetimeCommittedNanoUsd() > book.terms.totalNanoUsd()
+                || book.recentDays().stream().anyMatch(day -> day.committedNanoUsd() > day.budgetNanoUsd());
     }
 }

@@ -86,7 +86,7 @@ public final class ShardState {
             case PacerCommand command -> apply(command);
             case NoticeCommand command -> notices.apply(command, winLog);
             case EditCommand command -> edits.apply(command, winLog);
-            case EpochCommand command -> epochChanges.apply(command);
+            case EpochCommand command -> epochChanges.apply(command, winLog);
         };
     }
 
@@ -157,6 +157,11 @@ public final class ShardState {
         return campaigns.zones.all();
     }
 
+    /** Whether a new leader must start with {@link EpochCommand.Found}. */
+    public boolean awaitsFounding() {
+        return timeline.wallMillis() == 0 && timeline.formatToWrite() >= Format.RANDOM_EPOCHS;
+    }
+
     /** Oldest first. */
     public List<EpochSpan> epochs() {
         return epochs.spans();
@@ -200,7 +205,7 @@ public final class ShardState {
         return periods.keptForMillis();
     }
 
-    /** All that has ever been written off, by reason, before any corrections. */
+    /** What has been written off, by reason, before any corrections. It starts from zero in each random epoch. */
     public Totals writtenOff() {
         return outcomes.totals.writtenOff;
     }

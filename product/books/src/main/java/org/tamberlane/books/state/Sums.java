@@ -105,7 +105,7 @@ final class Sums {
         rows.add(campaign, LIFETIME_HELD, heldNanoUsd);
     }
 
-    /** For a bid that was sent before a cut, and whose money a restore has released. */
+    /** For a bid whose money a restore has released, and whose budget was another than the one in force. */
     void chargeAboveBudget(int campaign, int day, long nanoUsd) {
         beforeChange(campaign);
         rows.add(day, CHARGED, nanoUsd);

@@ -20,7 +20,7 @@ final class WinTotals {
     /** How many the win log has been handed, ever. */
     long rows;
 
-    /** By reason, before any corrections. */
+    /** By reason, before any corrections, since the last restore that had a random epoch. */
     Totals writtenOff = Totals.NONE;
 
     private final Timeline timeline;
@@ -73,7 +73,14 @@ final class WinTotals {
     private void count(String exchange, Totals more, CampaignBook book, Day day) {
         rows++;
         day.totals.add(exchange, more);
-        if (more.afterLossNanoUsd().signum() != 0 || more.afterWindowNanoUsd().signum() != 0) {
+        if (more.restoreNanoUsd().signum() > 0) {
+            day.unsettled = day.unsettled == null
+                    ? new Unsettled(Unsettled.Stage.AWAITED, timeline.epochs.firstRow(), null)
+                    : day.unsettled.at(Unsettled.Stage.AWAITED);
+        }
+        if (more.afterLossNanoUsd().signum() != 0
+                || more.afterWindowNanoUsd().signum() != 0
+                || more.restoreNanoUsd().signum() != 0) {
             day.sumLateWriteOffs();
             book.budget.copyToSums();
         }

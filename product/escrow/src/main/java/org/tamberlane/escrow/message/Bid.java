@@ -38,6 +38,9 @@ public record Bid(
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
 
+    /** Set in the tags that were drawn at random. The older ones are wall times, which lie far below. */
+    private static final long RANDOM_EPOCH = 1L << 62;
+
     /** The source of a bid from before bids named one. */
     public static final int NO_SOURCE = 0;
 
@@ -78,14 +81,25 @@ public record Bid(
                 NO_SOURCE);
     }
 
-    /** The bid's id, unique in the cluster. */
+    /** The tag of a new epoch, from a positive random number. */
+    public static long randomEpoch(long nonce) {
+        return nonce | RANDOM_EPOCH;
+    }
+
+    public static boolean isRandomEpoch(long epoch) {
+        return epoch >= RANDOM_EPOCH;
+    }
+
+    /** The bid's id, unique in the cluster. A random epoch is part of it, since a restore may give a lease's id again. */
     public String id() {
-        return idPrefix(shard, lease, thread) + Long.toString(number, 36);
+        return idPrefix(shard, epoch, lease, thread) + Long.toString(number, 36);
     }
 
     /** What comes before the number, which is in base 36. */
-    public static String idPrefix(int shard, long lease, int thread) {
-        return shard + "-" + Long.toString(lease, 36) + "-" + thread + "-";
+    public static String idPrefix(int shard, long epoch, long lease, int thread) {
+        String books =
+                isRandomEpoch(epoch) ? shard + "-" + Long.toString(epoch - RANDOM_EPOCH, 36) : String.valueOf(shard);
+        return books + "-" + Long.toString(lease, 36) + "-" + thread + "-";
     }
 
     /** The lease that the ledger knows the bid's account by. */

@@ -228,6 +228,9 @@ public final class ShardLeader {
     private void takeOffice(long term) {
         if (!books.awaitsRestore()) {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
+            if (books.withBooks(now -> now.state().awaitsFounding())) {
+                var _ = append(term, books.encode(List.of(new EpochCommand.Found(drawNonce()))));
+            }
             long nowNanos = System.nanoTime();
             office = books.withBooks(now -> new Office(
                     term,
@@ -241,11 +244,15 @@ public final class ShardLeader {
             }
             restoring = true;
             var restore = new EpochCommand.Restore(
-                    wallMillis.getAsLong(), books.winLog().endOffset(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+                    wallMillis.getAsLong(), books.winLog().endOffset(), drawNonce());
             // Whatever the backup's format, as the older rules lose track of open bids. Every node was stopped anyway.
             var _ = append(term, CommandCodec.encode(new LogEntry(Format.NEWEST, List.of(restore))))
                     .whenComplete((_, _) -> restoring = false);
         }
+    }
+
+    private static long drawNonce() {
+        return new SecureRandom().nextLong(1, Long.MAX_VALUE);
     }
 
     private CompletableFuture<List<Result>> append(long term, byte[] entry) {

@@ -1,4 +1,4 @@
-package org.tamberlane.books.state;
+package org.tamberlane.books.released;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,15 +12,15 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The wins that came in time for a {@link RestoreWait}, and were written off since their budgets had no room. The restore
- * may have lost a raise, so they are kept until their day is final, for an edit that makes room.
+ * For a restore that was logged at format 6: the wins that came during its wait, and were written off since their budgets
+ * had no room. They are kept until their day is final, and an edit that makes room charges them.
  */
-final class OwedWins {
+public final class OwedWins {
     /** For all shards together. Further wins stay written off. */
     private static final long MOST_BYTES = 32 << 20;
 
     /** Whether a campaign's day is final. */
-    interface FinalDays {
+    public interface FinalDays {
         boolean include(int campaign, int epochDay);
     }
 
@@ -39,7 +39,7 @@ final class OwedWins {
     private final NoticeFields fields = new NoticeFields();
     private long bytes;
 
-    void add(NoticeFields notice, int shards) {
+    public void add(NoticeFields notice, int shards) {
         if (bytes < MOST_BYTES / Math.max(1, shards)) {
             var out = new WireWriter();
             Notice.write(out, notice.notice().in(Custody.NONE));
@@ -48,7 +48,7 @@ final class OwedWins {
     }
 
     /** Offers each of a campaign's wins, and forgets those that are then owed nothing. */
-    void settle(int campaign, Predicate<NoticeFields> settles) {
+    public void settle(int campaign, Predicate<NoticeFields> settles) {
         for (List<byte[]> ofDay : notices.subMap(
                         new Owner(campaign, Integer.MIN_VALUE), new Owner(campaign, Integer.MAX_VALUE))
                 .values()) {
@@ -64,7 +64,7 @@ final class OwedWins {
         }
     }
 
-    void forget(FinalDays finalDays) {
+    public void forget(FinalDays finalDays) {
         for (var each = notices.entrySet().iterator(); each.hasNext(); ) {
             var day = each.next();
             if (day.getValue().isEmpty() || finalDays.include(day.getKey().campaign, day.getKey().epochDay)) {
@@ -74,11 +74,11 @@ final class OwedWins {
         }
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.list(notices.values().stream().flatMap(List::stream).toList(), WireWriter::bytes);
     }
 
-    void read(WireReader in) {
+    public void read(WireReader in) {
         in.list(WireReader::bytes).forEach(notice -> add(decode(notice), notice));
     }
 

@@ -1,0 +1,125 @@
+package org.tamberlane.books.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.WinSink;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.history.CampaignChange;
+import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.books.history.CampaignChange.Statement;
+import org.tamberlane.books.history.History;
+import org.tamberlane.books.state.Unsettled.Stage;
+import org.tamberlane.escrow.message.NoticeFields;
+
+/**
+ * Charges the wins that a restore left unpaid. The books can't know which budgets the lost ledger had, so an operator
+ * states them. A win's own note says how it stands, so offering one twice, or the wrong one, charges nothing.
+ */
+final class RestoreWriteOffs {
+    private final Timeline timeline;
+    private final History history;
+    private final CampaignTable campaigns;
+    private final KnownWins known;
+    private final WinTotals totals;
+
+    RestoreWriteOffs(Timeline timeline, History history, CampaignTable campaigns, KnownWins known, WinTotals totals) {
+        this.timeline = timeline;
+        this.history = history;
+        this.campaigns = campaigns;
+        this.known = known;
+        this.totals = totals;
+    }
+
+    void state(EpochCommand.StateBudgets command) {
+        for (Statement statement : command.statements()) {
+            CampaignBook book = campaigns.byId().get(statement.campaign());
+            Day day = book == null ? null : book.changeableDay(statement.epochDay());
+            Unsettled before = day == null ? null : day.unsettled;
+            if (book == null || day == null || before == null) {
+                continue;
+            }
+            book.beforeChange();
+            if (!command.closes()) {
+                day.unsettled = new Unsettled(Stage.STATED, before.fromRow(), statement.budgets());
+                record(command.actor(), statement, book);
+            } else if (before.stage() == Stage.STATED) {
+                day.unsettled = before.at(Stage.CLOSED);
+            }
+        }
+    }
+
+    void charge(EpochCommand.ChargeWriteOffs command, WinSink winLog) {
+        var notice = new NoticeFields();
+        command.wins().forEach(win -> charge(notice.set(win), winLog));
+    }
+
+    private void charge(NoticeFields notice, WinSink winLog) {
+        CampaignBook book = timeline.epochs.shareCampaignOf(notice) ? campaigns.get(notice.campaign()) : null;
+        Day day = book == null ? null : book.changeableDay(notice.day());
+        RecordedWin win = day == null ? null : writtenOff(notice, day);
+        if (book != null
+                && day != null
+                && win != null
+                && win.isWrittenOffByRestore()
+                && win.uncoveredNanoUsd() <= roomNanoUsd(book, day)) {
+            chargeInFull(notice, win, book, day, winLog);
+        }
+    }
+
+    /** Held money counts, since its bids may yet win. A budget that is not stated is the one in force. */
+    private static long roomNanoUsd(CampaignBook book, Day day) {
+        Budgets stated = day.unsettled == null ? null : day.unsettled.stated();
+        long daily = stated == null ? day.budgetNanoUsd() : stated.dailyNanoUsd();
+        long total =
+                stated == null || stated.totalNanoUsd() == null ? book.terms.totalNanoUsd() : stated.totalNanoUsd();
+        return Math.min(daily - day.committedNanoUsd(), total - book.budget.lifetimeCommittedNanoUsd());
+    }
+
+    /** The bid's win, if this day shows it as written off for want of money, and it is surely on record only once. */
+    private @Nullable RecordedWin writtenOff(NoticeFields notice, Day day) {
+        WinState state = known.get(notice);
+        RecordedWin win = state == null || state.doubtful() ? null : state.win();
+        return win != null && win.isWrittenOffAsLate() && win.day() == notice.day() && totals.shows(day, win, notice)
+                ? win
+                : null;
+    }
+
+    private void chargeInFull(NoticeFields notice, RecordedWin before, CampaignBook book, Day day, WinSink winLog) {
+        book.beforeChange();
+        book.sums.chargeAboveBudget(book.row, day.row(), before.uncoveredNanoUsd());
+        RecordedWin after = before.chargedInFull();
+        known.replace(notice, WinState.of(after, false, false));
+        totals.logCorrection(notice, before, after, false, book, day, winLog);
+    }
+
+    private void record(String actor, Statement statement, CampaignBook book) {
+        Budgets inForce = book.terms.budgets();
+        var change = new CampaignChange(
+                book.terms.version(),
+                actor,
+                timeline.wallMillis(),
+                book.today().date(),
+                inForce,
+                inForce,
+                List.of(),
+                statement);
+        book.records.add(history, timeline.format(), book.number(), change);
+    }
+
+    /** After a restore at format 6, an edit charges those of its campaign's owed wins that now have room. */
+    void chargeOwed(CampaignBook book, WinSink winLog) {
+        timeline.restoreWait.owed.settle(book.number(), notice -> {
+            Day day = book.changeableDay(notice.day());
+            if (day == null || book.budget.uncommittedNanoUsd(day) == 0) {
+                return day == null;
+            }
+            RecordedWin win = writtenOff(notice, day);
+            boolean fits = win != null && win.uncoveredNanoUsd() <= book.budget.uncommittedNanoUsd(day);
+            if (win != null && fits) {
+                chargeInFull(notice, win, book, day, winLog);
+            }
+            return win == null || fits;
+        });
+    }
+}

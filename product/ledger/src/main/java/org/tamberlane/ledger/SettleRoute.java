@@ -1,0 +1,188 @@
+package org.tamberlane.ledger;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.books.history.CampaignChange.Statement;
+import org.tamberlane.books.report.Reports;
+import org.tamberlane.books.report.UnsettledDay;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.escrow.message.Notice;
+
+/**
+ * The call behind {@code ledger settle}. It logs the operator's statements, offers the books each win that a restore wrote
+ * off, in the win log's order, and then closes the stated days. Every step is safe to repeat.
+ */
+record SettleRoute(Shards shards) {
+    private static final Logger LOG = LoggerFactory.getLogger(SettleRoute.class);
+    private static final Set<String> FIELDS = Set.of("campaign", "day", "budget", "total_budget");
+    private static final int MOST_IN_A_COMMAND = 1_000;
+
+    private record CampaignDay(String campaign, long epochDay) {}
+
+    void handle(Call call) throws IOException {
+        ObjectNode body = call.json();
+        shards.all().forEach(Shard::catchUp);
+        Map<CampaignDay, Statement> statements = statementsIn(body);
+        List<UnsettledDay> before = unsettledDays();
+        int stated = 0;
+        for (Shard shard : shards.all()) {
+            List<UnsettledDay> days = before.stream()
+                    .filter(day -> shards.of(day.spend().campaign()).equals(shard))
+                    .toList();
+            List<Statement> ofShard = days.stream()
+                    .map(day -> statements.get(new CampaignDay(
+                            day.spend().campaign(), day.spend().day().toEpochDay())))
+                    .filter(Objects::nonNull)
+                    .toList();
+            state(shard, call.actor(), ofShard, false);
+            charge(shard, days);
+            state(shard, call.actor(), ofShard, true);
+            stated += ofShard.size();
+        }
+        shards.all().forEach(Shard::catchUp);
+        List<UnsettledDay> after = unsettledDays();
+        LOG.info("{} settled the write-offs of a restore, and stated the budgets of {} days", call.actor(), stated);
+
+        ObjectNode answer = JsonNodeFactory.instance
+                .objectNode()
+                .put("written_off_before", writtenOff(before))
+                .put("written_off", writtenOff(after))
+                .put("stated", stated)
+                .put("passed_over", statements.size() - stated);
+        ArrayNode rows = answer.putArray("days");
+        for (UnsettledDay day : after) {
+            rows.addObject()
+                    .put("campaign", day.spend().campaign())
+                    .put("day", day.spend().day().toString())
+                    .put("budget", Money.format(day.budgetNanoUsd()))
+                    .put("charged", Money.format(day.spend().totals().chargedNanoUsd()))
+                    .put(
+                            "written_off_restore",
+                            Money.format(day.spend().totals().restoreNanoUsd()))
+                    .put("settled", day.isClosed());
+        }
+        call.reply().json(200, answer);
+    }
+
+    private List<UnsettledDay> unsettledDays() {
+        return shards.scan("", Reports::unsettledDays).flatMap(List::stream).toList();
+    }
+
+    private static String writtenOff(List<UnsettledDay> days) {
+        return Money.format(days.stream()
+                .map(day -> day.spend().totals().restoreNanoUsd())
+                .reduce(BigInteger.ZERO, BigInteger::add));
+    }
+
+    private static void state(Shard shard, String actor, List<Statement> statements, boolean closes) {
+        statements.stream()
+                .gather(Gatherers.windowFixed(MOST_IN_A_COMMAND))
+                .forEach(some -> commit(shard, new EpochCommand.StateBudgets(actor, some, closes)));
+        // So that the scan sees every win that was written off before the statement.
+        shard.catchUp();
+    }
+
+    private static void charge(Shard shard, List<UnsettledDay> days) throws IOException {
+        if (days.isEmpty()) {
+            return;
+        }
+        List<Notice> wins = new ArrayList<>();
+        shard.scanWins(days.stream().mapToLong(UnsettledDay::fromRow).min().orElseThrow(), (_, row) -> {
+            if (row.recorded().isWrittenOffByRestore()) {
+                wins.add(row.notice());
+            }
+            if (wins.size() == MOST_IN_A_COMMAND) {
+                commit(shard, new EpochCommand.ChargeWriteOffs(List.copyOf(wins)));
+                wins.clear();
+            }
+        });
+        commit(shard, new EpochCommand.ChargeWriteOffs(wins));
+    }
+
+    private static void commit(Shard shard, Command command) {
+        Result result = shard.submit(command);
+        if (!(result instanceof Result.Done)) {
+            throw new IllegalStateException("the books did not take a step of the settlement: " + result);
+        }
+    }
+
+    private Map<CampaignDay, Statement> statementsIn(ObjectNode body) {
+        JsonNode rows = body.path("budgets");
+        if (body.size() != (rows.isArray() ? 1 : 0)) {
+            throw Problem.invalid("budgets", "must be a list, and the only field");
+        }
+        Map<CampaignDay, Statement> statements = new HashMap<>();
+        for (int i = 0; i < rows.size(); i++) {
+            String place = "budgets[" + i + "].";
+            JsonNode row = rows.get(i);
+            row.fieldNames().forEachRemaining(name -> {
+                if (!FIELDS.contains(name)) {
+                    throw Problem.invalid(place + name, "is not a field");
+                }
+            });
+            String id = field(row, place, "campaign", "the id of a campaign", this::knownId);
+            int day = field(row, place, "day", "a date such as 2027-01-04", SettleRoute::epochDay);
+            var budgets = new Budgets(
+                    amount(row, place, "budget"),
+                    row.hasNonNull("total_budget") ? amount(row, place, "total_budget") : null);
+            if (statements.put(new CampaignDay(id, day), new Statement(id, day, budgets)) != null) {
+                throw Problem.invalid(place + "day", "is stated twice for " + id);
+            }
+        }
+        return statements;
+    }
+
+    private String knownId(String id) {
+        if (!shards.of(id).read(books -> books.state().campaignsById().containsKey(id))) {
+            throw new IllegalArgumentException();
+        }
+        return id;
+    }
+
+    private static int epochDay(String text) {
+        return Math.toIntExact(LocalDate.parse(text).toEpochDay());
+    }
+
+    private static long amount(JsonNode row, String place, String name) {
+        return field(row, place, name, "an amount of dollars from 0 up, such as 2.50", text -> {
+            long nanoUsd = Money.parse(text).nanoUsd();
+            if (nanoUsd < 0) {
+                throw new IllegalArgumentException();
+            }
+            return nanoUsd;
+        });
+    }
+
+    private static <T> T field(JsonNode row, String place, String name, String form, Function<String, T> parse) {
+        String text = row.path(name).asText("");
+        try {
+            return parse.apply(text);
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
+            throw Problem.invalid(place + name, "must be " + form + ", not '" + text + "'");
+        }
+    }
+}
