@@ -41,7 +41,7 @@ def check() -> str:
             require(eventually(lambda: fleet.client.call("GET", node.url + "/healthz").status == 200, 60), "no start")
         print(fleet.client.call("GET", damaged.url + "/readyz").text.strip(), flush=True)
         for node in back:
-            vouched = fleet.operate("ledger", "vouch", node.name, at=node, must_succeed=False)
+            vouched = fleet.operate("ledger", "vouch", node.name, "--accept-loss", at=node, must_succeed=False)
             print((vouched.stdout + vouched.stderr).strip(), flush=True)
         if not eventually(lambda: all(map(fleet.is_ready, back)), 30):
             return "the ledger waits for the missing nodes"

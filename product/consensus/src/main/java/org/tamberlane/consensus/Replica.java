@@ -266,7 +266,13 @@ public final class Replica<R> implements Closeable {
 
     private ShardMachine<R> load(ShardFolder folder, ReplicatedState<R> state) throws IOException {
         // The origin has the first shard's epoch.
-        ShardMachine.EpochCheck epochCheck = logs.isEmpty() ? lineage::learnEpoch : _ -> {};
+        boolean isFirst = logs.isEmpty();
+        ShardMachine.EpochCheck epochCheck = epoch -> {
+            if (isFirst) {
+                lineage.learnEpoch(epoch);
+                lineage.learnUpgradeMark(state.upgradeMark());
+            }
+        };
         ShardMachine<R> machine =
                 new ShardMachine<>(state, folder, settings.snapshotEveryBytes(), epochCheck, this::fail);
         machinesByGroup.put(folder.groupId(), machine);

@@ -30,11 +30,16 @@ public interface ReplicatedState<R> {
     boolean isWhole();
 
     /**
-     * The millisecond in which this history began, which is the same on all its replicas. Zero if it has none, and empty
+     * The tag of this history's epoch, which is the same on all its replicas. Zero if it has none, and empty
      * until the entry that sets it has been applied. Any thread may call it.
      */
     default OptionalLong epoch() {
         return OptionalLong.of(0);
+    }
+
+    /** A random number that an upgrade has given this history, or zero. Any thread may call it. */
+    default long upgradeMark() {
+        return 0;
     }
 
     /** The state as of {@link #beginSnapshot}. */

@@ -1,6 +1,7 @@
 package org.tamberlane.ledger;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplie
         }
         for (HostedShard shard : shards) {
             if (shard.books().format() < newest) {
-                var _ = shard.submit(new EpochCommand.Upgrade(newest));
+                var _ = shard.submit(new EpochCommand.Upgrade(newest, new SecureRandom().nextLong(1, Long.MAX_VALUE)));
                 shard.catchUp();
             }
         }

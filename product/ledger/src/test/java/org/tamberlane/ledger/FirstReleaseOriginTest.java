@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -16,7 +17,8 @@ class FirstReleaseOriginTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
     @Test
-    void itsDisksAreNoKinOfThoseThatALaterReleaseHasRestored(@TempDir Path folder) throws Exception {
+    void itsDisksAreNoKinOfThoseThatALaterReleaseHasRestoredNorOfAnyOtherOnceUpgraded(@TempDir Path folder)
+            throws Exception {
         try (var zip = new ZipInputStream(getClass().getResourceAsStream("written-by-0.1.0.zip"))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path file = folder.resolve(entry.getName());
@@ -34,6 +36,22 @@ class FirstReleaseOriginTest {
             assertThat(origin.isKinOf(new Origin(Origin.Stage.FOUNDED, "", Map.of(), 7)))
                     .isFalse();
             assertThat(origin.isKinOf(Origin.UNNAMED)).isTrue();
+
+            fleet.through(ALL[0], "upgrade");
+            for (String name : ALL) {
+                var file =
+                        new OriginFile(new DataDir(fleet.config().ledger(name).dataDir()).log());
+                long untilNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+                while (file.read().isKinOf(origin)) {
+                    assertThat(System.nanoTime() - untilNanos)
+                            .as("%s refuses unmarked disks", name)
+                            .isNegative();
+                    Thread.sleep(50);
+                }
+            }
+            fleet.stop(ALL);
+            fleet.start(ALL);
+            fleet.awaitReady(ALL);
         }
     }
 }

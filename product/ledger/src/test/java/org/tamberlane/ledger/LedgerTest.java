@@ -75,8 +75,9 @@ class LedgerTest {
 
         // Of three, the two with a log need each other and the third; an operator breaks that wait.
         fleet.start(ALL);
-        fleet.through("a", "vouch", "a");
-        fleet.through("b", "vouch", "b");
+        assertThatThrownBy(() -> fleet.through("a", "vouch", "a")).hasMessageContaining("--accept-loss");
+        fleet.through("a", "vouch", "a", "--accept-loss");
+        fleet.through("b", "vouch", "b", "--accept-loss");
 
         fleet.awaitReady(ALL);
         assertWins(21_000, ALL);
@@ -151,8 +152,8 @@ class LedgerTest {
         fleet.stop(ALL);
         fleet.describe("a", "b", "d");
         fleet.start("a", "b", "d");
-        fleet.through("a", "vouch", "a");
-        fleet.through("b", "vouch", "b");
+        fleet.through("a", "vouch", "a", "--accept-loss");
+        fleet.through("b", "vouch", "b", "--accept-loss");
         fleet.awaitReady("a", "b");
 
         fleet.through("a", "replace", "c", "d");

@@ -115,8 +115,8 @@ class OtherHistoryTest {
         stopAsAnEarlierRelease();
         fleet.wipe("c");
         fleet.start(ALL);
-        fleet.through("a", "vouch", "a");
-        fleet.through("b", "vouch", "b");
+        fleet.through("a", "vouch", "a", "--accept-loss");
+        fleet.through("b", "vouch", "b", "--accept-loss");
         fleet.awaitReady(ALL);
 
         fleet.stop("c");
@@ -124,7 +124,7 @@ class OtherHistoryTest {
         Files.move(oldDisk, disk);
         fleet.start("c");
 
-        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN).hasMessageContaining("or restored at 2");
+        assertThat(fleet.awaitFailure("c")).hasMessageContaining(FOREIGN).hasMessageContaining("or restored at ");
         fleet.awaitReady("a", "b");
     }
 
@@ -136,7 +136,7 @@ class OtherHistoryTest {
         for (String name : new String[] {"a", "b"}) {
             fleet.onDisk(name, "init");
             fleet.start(name);
-            fleet.through(name, "vouch", name);
+            fleet.through(name, "vouch", name, "--accept-loss");
         }
         fleet.awaitReady("a", "b");
         var read = new EditCommand.Edit("test", List.of(CampaignWrite.read("any")));

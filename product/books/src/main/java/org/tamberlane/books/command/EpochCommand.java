@@ -99,8 +99,16 @@ public sealed interface EpochCommand extends Command {
         }
     }
 
-    /** Moves the shard to a newer format for good, once every node knows it. A replica that does not must stop. */
-    record Upgrade(int format) implements EpochCommand {
+    /**
+     * Moves the shard to a newer format for good, once every node knows it. A replica that does not must stop.
+     *
+     * @param mark a positive random number, which gives the ledger an origin if it has none
+     */
+    record Upgrade(int format, long mark) implements EpochCommand {
+        public Upgrade(int format) {
+            this(format, 0);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.UPGRADE;
@@ -109,10 +117,13 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(format);
+            if (mark != 0) {
+                out.number(mark);
+            }
         }
 
         static Upgrade read(WireReader in) {
-            return new Upgrade(in.header("the upgrade's"));
+            return new Upgrade(in.header("the upgrade's"), in.more() ? in.amount() : 0);
         }
     }
 }

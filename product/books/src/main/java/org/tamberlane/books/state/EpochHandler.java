@@ -61,6 +61,9 @@ final class EpochHandler {
             }
             case EpochCommand.Upgrade upgrade -> {
                 raiseFormat(upgrade.format());
+                if (epochs.upgradeMark == 0 && timeline.format() >= Format.RANDOM_EPOCHS) {
+                    epochs.upgradeMark = upgrade.mark();
+                }
                 yield Result.DONE;
             }
         };

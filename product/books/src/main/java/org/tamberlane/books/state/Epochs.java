@@ -21,6 +21,9 @@ final class Epochs {
     private final List<Restore> restores = new ArrayList<>();
     private long foundingTag = Bid.UNTAGGED;
 
+    /** Tells the disks of a ledger that began without a random origin from those of any other. */
+    long upgradeMark;
+
     /**
      * The start of an epoch, and what it took over from the last.
      *

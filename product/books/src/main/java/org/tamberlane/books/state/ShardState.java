@@ -157,6 +157,11 @@ public final class ShardState {
         return campaigns.zones.all();
     }
 
+    /** The random number of the first upgrade that had one, or zero. */
+    public long upgradeMark() {
+        return epochs.upgradeMark;
+    }
+
     /** Whether a new leader must start with {@link EpochCommand.Found}. */
     public boolean awaitsFounding() {
         return timeline.wallMillis() == 0 && timeline.formatToWrite() >= Format.RANDOM_EPOCHS;

@@ -60,6 +60,9 @@ public final class SnapshotLayout {
             state.switches.writeMarks(header);
             header.number(state.campaignMarks.addPagesTo(pages));
         }
+        if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
+            header.number(state.epochs.upgradeMark);
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -130,6 +133,9 @@ public final class SnapshotLayout {
             state.editOrder.read(header);
             state.switches.readMarks(header);
             state.campaignMarks.read(snapshot, header.index());
+        }
+        if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
+            state.epochs.upgradeMark = header.amount();
         }
         return state;
     }

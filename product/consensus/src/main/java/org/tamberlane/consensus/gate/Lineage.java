@@ -3,9 +3,11 @@ package org.tamberlane.consensus.gate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.tamberlane.consensus.gate.Origin.Stage;
  *   <li>A prepared disk founds a cluster with as many peers of its seed as a {@link Poll} needs, or joins one that
  *       counts it among its founders.
  *   <li>An empty disk joins a history that so many peers have. So does a prepared one that missed the founding.
+ *   <li>A history without founders' marks gets a random one from its upgrade. Once all members have it, no other disk is kin.
  *   <li>A node that a majority is foreign to must stop. Short of that it waits, and talks to none of them.
  * </ul>
  */
@@ -41,6 +44,7 @@ public final class Lineage {
     private final Disk disk;
     private final int members;
     private final Map<String, Heard> heardByPeer = new TreeMap<>();
+    private final Set<String> peersWithUpgradeMark = new HashSet<>();
     private volatile Origin own;
     private int needed;
     private @Nullable Long enoughSinceNanos;
@@ -87,8 +91,32 @@ public final class Lineage {
         }
     }
 
+    /** Takes the mark that an upgrade has put in this replica's own state, or zero, if nothing else names its history. */
+    public void learnUpgradeMark(long mark) throws IOException {
+        if (mark != 0 && own.isUnmarked() && own.upgradeMark() == 0) {
+            synchronized (this) {
+                become(own.withUpgradeMark(mark));
+                sealIfAllAreMarked();
+            }
+        }
+    }
+
+    private void sealIfAllAreMarked() throws IOException {
+        if (peersWithUpgradeMark.size() >= members - 1) {
+            become(own.sealed());
+        }
+    }
+
     /** @throws IOException if the disk fails, or if this node must stop */
     public synchronized void hear(String peer, Origin origin, long nowNanos) throws IOException {
+        if (own.isUnmarked() && own.upgradeMark() != 0 && own.upgradeMark() == origin.upgradeMark()) {
+            peersWithUpgradeMark.add(peer);
+            if (origin.isUnmarked()) {
+                sealIfAllAreMarked();
+            } else {
+                become(own.sealed());
+            }
+        }
         heardByPeer.put(peer, new Heard(origin, nowNanos));
         heardByPeer.values().removeIf(heard -> nowNanos - heard.nanos > MEMORY_NANOS);
         List<Origin> heard = heardByPeer.values().stream().map(Heard::origin).toList();

@@ -19,8 +19,9 @@ import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
  * @param founders their marks by name. A prepared disk has only its own.
  * @param epoch names a history that has no founders' marks, by the millisecond in which its state says that it began. Zero
  *     if that is not known.
+ * @param upgradeMark the random number that an upgrade gave such a history, or zero
  */
-public record Origin(Stage stage, String seed, Map<String, Long> founders, long epoch) {
+public record Origin(Stage stage, String seed, Map<String, Long> founders, long epoch, long upgradeMark) {
     /** The order is part of the format. */
     public enum Stage {
         /** An empty disk, which joins the history that its peers have. */
@@ -48,12 +49,19 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
         this(stage, seed, founders, 0);
     }
 
+    public Origin(Stage stage, String seed, Map<String, Long> founders, long epoch) {
+        this(stage, seed, founders, epoch, 0);
+    }
+
     public static Origin prepared(String seed, String name, long mark) {
         return new Origin(Stage.PREPARED, seed, Map.of(name, mark));
     }
 
     /** Whether both have one history. Founders may each have heard other peers, but any two heard one in common. */
     public boolean isKinOf(Origin other) {
+        if (upgradeMark != 0 && other.upgradeMark != 0) {
+            return upgradeMark == other.upgradeMark;
+        }
         if (isUnmarked() && other.isUnmarked()) {
             return epoch == other.epoch || epoch == 0 || other.epoch == 0;
         }
@@ -71,7 +79,22 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
     }
 
     Origin withEpoch(long newEpoch) {
-        return new Origin(stage, seed, founders, newEpoch);
+        return new Origin(stage, seed, founders, newEpoch, upgradeMark);
+    }
+
+    /** It is still kin of the disks that lack the mark, since they may be about to apply the upgrade. */
+    Origin withUpgradeMark(long mark) {
+        return new Origin(stage, seed, founders, epoch, mark);
+    }
+
+    /** Kin only of the disks that have its upgrade's mark, which stands in for the founders'. */
+    Origin sealed() {
+        return new Origin(
+                stage,
+                "an earlier release's books, which an upgrade has marked",
+                Map.of("", upgradeMark),
+                epoch,
+                upgradeMark);
     }
 
     boolean isUnmarked() {
@@ -106,6 +129,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
             out.writeLong(mark);
         });
         out.writeLong(epoch);
+        out.writeLong(upgradeMark);
         return out.toByteArray();
     }
 
@@ -122,7 +146,8 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
         for (int left = in.readUnsignedShort(); left > 0; left--) {
             founders.put(in.readUTF(), in.readLong());
         }
-        return new Origin(Stage.values()[stage], seed, founders, in.available() > 0 ? in.readLong() : 0);
+        long epoch = in.available() > 0 ? in.readLong() : 0;
+        return new Origin(Stage.values()[stage], seed, founders, epoch, in.available() > 0 ? in.readLong() : 0);
     }
 
     private boolean excludes(Origin other) {

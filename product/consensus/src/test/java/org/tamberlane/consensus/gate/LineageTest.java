@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,35 @@ class LineageTest {
         for (String name : each(names)) {
             start(name, Origin.prepared(seed, name, random.nextLong()));
         }
+    }
+
+    @Test
+    void anUpgradeMarksAnUnmarkedLedgerInAnyOrderAndThenNoUnmarkedDiskGetsIn() throws IOException {
+        Origin unmarked = Origin.UNNAMED.withEpoch(Origin.BEFORE_EPOCHS);
+        for (int run = 0; run < 100; run++) {
+            start(ALL, unmarked);
+            List<String> names = new ArrayList<>(running.keySet());
+            Collections.shuffle(names, random);
+            for (String name : names) {
+                talk(random.nextInt(100));
+                assertKin(ALL);
+                running.get(name).learnUpgradeMark(7);
+            }
+            talk(500);
+            assertKin(ALL);
+            assertThat(stopped).isEmpty();
+        }
+
+        for (Origin odd :
+                List.of(unmarked, Origin.UNNAMED, unmarked.withUpgradeMark(8).sealed())) {
+            start("e", odd);
+            talk(500);
+            assertThat(stopped).containsOnlyKeys("e");
+            stopped.clear();
+        }
+        start("e", Origin.BLANK);
+        talk(500);
+        assertKin(ALL);
     }
 
     private void start(String names, Origin origin) throws IOException {

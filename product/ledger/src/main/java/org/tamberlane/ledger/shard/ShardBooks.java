@@ -54,6 +54,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile CampaignNumbers campaignNumbers;
     private volatile boolean awaitsRestore;
     private volatile OptionalLong epoch = OptionalLong.empty();
+    private volatile long upgradeMark;
     private volatile boolean knowsDate;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
@@ -148,6 +149,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             knowsDate = books.reports().wallMillis() > 0;
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
+            upgradeMark = books.state().upgradeMark();
             feedPosition = books.state().feedPosition();
             editPosition = books.state().editPosition();
             if (epoch.isEmpty()) {
@@ -211,6 +213,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     @Override
     public OptionalLong epoch() {
         return epoch;
+    }
+
+    @Override
+    public long upgradeMark() {
+        return upgradeMark;
     }
 
     CampaignNumbers campaignNumbers() {
@@ -281,6 +288,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             knowsDate = books.reports().wallMillis() > 0;
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
+            upgradeMark = books.state().upgradeMark();
             noteEpoch();
             winLog.moveEnd(winLogEnd);
             history.blocks().moveEnd(books.state().history().end());
