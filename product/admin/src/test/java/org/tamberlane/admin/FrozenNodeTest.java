@@ -2,14 +2,15 @@ package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.cli.BiddingCommand;
 import org.tamberlane.admin.cli.CampaignsCommand;
+import org.tamberlane.books.command.EditCommand;
 import picocli.CommandLine;
 
 /** Commands that meet a frozen node later than at their first call. Each would otherwise wait a minute or more. */
@@ -41,47 +43,105 @@ class FrozenNodeTest {
     }
 
     @Test
-    void anImportStillWaitsSecondsForANodeThatFreezesAsItIsSent() throws IOException {
-        nodes.first.shardOf("a").beforeCatchUp = this::freezeFirst;
-        long startNanos = System.nanoTime();
-
-        assertThat(importAt(nodes.first, nodes.second)).isZero();
-
-        Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
-        expectToFail(() -> assertThat(took).isLessThan(Duration.ofSeconds(3)));
-    }
-
-    @Test
-    void anImportEndsIfItsNodeFreezesInMidAnswer() throws IOException {
+    void anImportGoesOnToAnotherNodeIfItsOwnFreezesAsItIsSent() throws IOException {
         nodes.first.shardOf("a").beforeSubmit = _ -> freezeFirst();
 
-        assertThat(importAt(nodes.first, nodes.second)).isNotZero();
-    }
-
-    @Test
-    void anImportGoesOnToAnotherNodeIfItsOwnFreezesBeforeAnswering() throws IOException {
-        nodes.first.shardOf("a").beforeCatchUp = this::freezeFirst;
-
         assertThat(importAt(nodes.first, nodes.second)).isZero();
-
         nodes.second.get("/v1/campaigns/a").expect(200);
     }
 
     @Test
-    void afterARefusalAnImportIsNotSentToAFrozenNode() throws IOException {
+    void aLargeImportEndsIfItsNodeFreezesInMidAnswer() throws IOException {
+        nodes.second.awake = awake;
+        nodes.first.shardOf("a").beforeSubmit = _ -> freezeFirst();
+
+        assertThat(importAt(100_000, nodes.first, nodes.second)).isNotZero();
+    }
+
+    @Test
+    void anExportGoesOnToAnotherNodeIfItsOwnFreezesAsItIsSent() {
+        nodes.first.shardOf("a").beforeCatchUp = this::freezeFirst;
+
+        assertThat(new CommandLine(new CampaignsCommand())
+                        .execute("export", "--url", urls(nodes.first, nodes.second), "--token", TestApi.token("read")))
+                .isZero();
+    }
+
+    @Test
+    void afterARefusalAnImportDoesNotWaitForAFrozenNode() throws IOException {
         nodes.first.shards.forEach(shard -> shard.hasMajority = false);
         try (var frozen = new TestApi(dir)) {
-            var sent = new CompletableFuture<Boolean>();
             frozen.awake = awake;
-            frozen.serve("/v1/campaigns", _ -> {
-                sent.complete(true);
-                awake.join();
-            });
 
             assertThat(importAt(nodes.first, frozen, nodes.second)).isZero();
-
-            assertThat(sent).isNotDone();
+            nodes.second.get("/v1/campaigns/a").expect(200);
         }
+    }
+
+    @Test
+    void aStopReachesAllNodesUnderOneKeyThoughNoneAnswers() throws IOException {
+        try (var third = new TestApi(dir)) {
+            List<String> keys = new CopyOnWriteArrayList<>();
+            var allHaveIt = new CompletableFuture<Boolean>();
+            for (TestApi node : List.of(nodes.first, nodes.second, third)) {
+                node.serve("/v1/bidding", request -> {
+                    keys.add(request.header("Idempotency-Key").orElseThrow());
+                    if (keys.size() == 3) {
+                        allHaveIt.complete(true);
+                    }
+                    allHaveIt.join();
+                    node.api.handle(request);
+                });
+            }
+
+            assertThat(bidding("stop", nodes.first, nodes.second, third)).isZero();
+            assertThat(Set.copyOf(keys)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aStopOutlastsAnElectionThatAllNodesRefuseItFor() {
+        for (TestApi node : List.of(nodes.first, nodes.second)) {
+            MemoryShard shard = node.shards.getFirst();
+            shard.beforeSubmit = _ -> {
+                shard.beforeSubmit = _ -> {};
+                throw new UnavailableException("there is no majority");
+            };
+        }
+
+        assertThat(bidding("stop", nodes.first, nodes.second)).isZero();
+    }
+
+    @Test
+    void aStartThatIsHeldUpUndoesNoStopAndIsNotSentAgain() {
+        TestApi node = nodes.first;
+        node.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
+        nodes.second.awake = awake;
+        node.serve("/v1/bidding", request -> {
+            if (request.method().equals("PUT")) {
+                node.commit(new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", true, 77));
+            }
+            node.api.handle(request);
+        });
+
+        assertThat(bidding("start", node)).isNotZero();
+        assertThat(node.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @Test
+    void anImportThatIsHeldUpUndoesNoCut() throws IOException {
+        TestApi node = nodes.first;
+        node.put(campaign("a").put("daily_budget", 50)).expect(201);
+        nodes.second.awake = awake;
+        node.serve("/v1/campaigns", request -> {
+            if (request.path().equals("/v1/campaigns")) {
+                node.patch("a", "{\"daily_budget\": 20}").expect(200);
+            }
+            node.api.handle(request);
+        });
+
+        assertThat(importAt(node)).isNotZero();
+        assertThat(node.get("/v1/campaigns/a").text("daily_budget")).isEqualTo("20.00");
     }
 
     @Test
@@ -103,8 +163,18 @@ class FrozenNodeTest {
         awake.join();
     }
 
+    private static int bidding(String action, TestApi... apis) {
+        return new CommandLine(new BiddingCommand())
+                .setExecutionExceptionHandler((_, _, _) -> 1)
+                .execute(action, "--url", urls(apis), "--token", TestApi.token("operate"));
+    }
+
     private int importAt(TestApi... apis) throws IOException {
-        Path file = Files.writeString(dir.resolve("new.jsonl"), campaign("a").toString());
+        return importAt(0, apis);
+    }
+
+    private int importAt(int blankLines, TestApi... apis) throws IOException {
+        Path file = Files.writeString(dir.resolve("new.jsonl"), campaign("a") + "\n".repeat(blankLines));
         return new CommandLine(new CampaignsCommand())
                 .setExecutionExceptionHandler((_, _, _) -> 1)
                 .execute("import", file.toString(), "--url", urls(apis), "--token", TestApi.token("write"));

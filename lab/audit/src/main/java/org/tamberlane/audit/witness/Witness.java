@@ -15,13 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.witness.Event.Edit;
 import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.audit.witness.Event.Poll;
+import org.tamberlane.exchange.campaigns.AdminClient;
 
 /**
  * Edits campaigns during a run and notes its faults, so that the audit can time cuts and the return of money. It polls
@@ -32,6 +35,9 @@ public final class Witness implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     /** The 0.5 s that a node has, and the way there and back. */
     private static final Duration PROMPT_REFUSAL = Duration.ofMillis(600);
+
+    /** After this long an edit goes to all the other nodes too, as it does from the commands and the console. */
+    private static final Duration HEAD_START = Duration.ofMillis(150);
 
     private static final Duration EDIT_PATIENCE = Duration.ofMinutes(10);
 
@@ -127,31 +133,84 @@ public final class Witness implements AutoCloseable {
     private void edit(List<String> campaigns, @Nullable Long budget, @Nullable Boolean active, boolean bulk, Call call)
             throws IOException, InterruptedException {
         long firstSent = now();
-        long sent = firstSent;
-        long acknowledged = Event.NEVER;
-        var node = new AdminApi(admin.client().fork());
-        boolean arrived = false;
+        // A bulk edit has no key, so it goes to one node at a time.
+        List<AdminClient> clients =
+                bulk ? List.of(admin.client().fork()) : admin.client().each();
+        var acknowledged = new CompletableFuture<Long>();
+        List<Attempts> all = clients.stream()
+                .map(client -> new Attempts(new AdminApi(client), call, acknowledged))
+                .toList();
+        List<Thread> threads = new ArrayList<>();
+        long acknowledgedAt = Event.NEVER;
         try {
-            while (acknowledged == Event.NEVER) {
-                long tried = Event.NEVER;
-                try {
-                    node.ping();
-                    tried = now();
-                    sent = arrived ? sent : tried;
-                    call.make(node);
-                    acknowledged = now();
-                } catch (IOException failure) {
-                    if (now() - firstSent > EDIT_PATIENCE.toNanos()) {
-                        throw failure;
-                    }
-                    // Only a prompt refusal starts the clock again.
-                    arrived = tried == Event.NEVER ? arrived : now() - tried > PROMPT_REFUSAL.toNanos();
-                    Thread.sleep(RETRY_PAUSE);
-                }
+            for (Attempts attempts : all) {
+                Duration wait = threads.isEmpty() ? Duration.ZERO : HEAD_START;
+                threads.add(Thread.startVirtualThread(() -> attempts.repeat(wait)));
             }
+            acknowledgedAt = acknowledged.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
         } finally {
+            long sent = all.stream().mapToLong(attempts -> attempts.sent).min().orElseThrow();
+            threads.forEach(Thread::interrupt);
             for (String campaign : campaigns) {
-                events.add(new Edit(campaign, budget, active, bulk, firstSent, sent, acknowledged));
+                events.add(new Edit(
+                        campaign,
+                        budget,
+                        active,
+                        bulk,
+                        firstSent,
+                        sent == Long.MAX_VALUE ? firstSent : sent,
+                        acknowledgedAt));
+            }
+        }
+    }
+
+    /** One client's tries at an edit, until any client's is acknowledged. */
+    private static final class Attempts {
+        private final AdminApi node;
+        private final Call call;
+        private final CompletableFuture<Long> acknowledged;
+
+        /** When the first try was sent that reached a node, and was not promptly refused. */
+        private volatile long sent = Long.MAX_VALUE;
+
+        Attempts(AdminApi node, Call call, CompletableFuture<Long> acknowledged) {
+            this.node = node;
+            this.call = call;
+            this.acknowledged = acknowledged;
+        }
+
+        void repeat(Duration firstWait) {
+            long start = now();
+            try {
+                for (Thread.sleep(firstWait); !acknowledged.isDone(); Thread.sleep(RETRY_PAUSE)) {
+                    try {
+                        tryOnce();
+                    } catch (IOException failure) {
+                        if (now() - start > EDIT_PATIENCE.toNanos()) {
+                            acknowledged.completeExceptionally(failure);
+                        }
+                    }
+                }
+            } catch (InterruptedException _) {
+                // The edit has ended.
+            }
+        }
+
+        private void tryOnce() throws IOException {
+            node.ping();
+            long tried = now();
+            sent = Math.min(sent, tried);
+            try {
+                call.make(node);
+                acknowledged.complete(now());
+            } catch (IOException failure) {
+                // Only a prompt refusal starts the clock again.
+                if (now() - tried <= PROMPT_REFUSAL.toNanos()) {
+                    sent = Long.MAX_VALUE;
+                }
+                throw failure;
             }
         }
     }

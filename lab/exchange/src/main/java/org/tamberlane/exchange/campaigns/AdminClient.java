@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.ClusterFile;
 
@@ -108,13 +109,21 @@ public final class AdminClient {
 
     /** A client that starts where this one is, and then moves from node to node on its own. */
     public AdminClient fork() {
-        return new AdminClient(this);
+        return new AdminClient(this, addresses, current);
     }
 
-    private AdminClient(AdminClient other) {
+    /** A client for each address, which stays there. The first is where this one is. */
+    public List<AdminClient> each() {
+        int first = current;
+        return IntStream.range(0, addresses.size())
+                .mapToObj(i -> new AdminClient(this, List.of(addresses.get((first + i) % addresses.size())), 0))
+                .toList();
+    }
+
+    private AdminClient(AdminClient other, List<URI> addresses, int current) {
         http = other.http;
-        addresses = other.addresses;
         token = other.token;
-        current = other.current;
+        this.addresses = addresses;
+        this.current = current;
     }
 }

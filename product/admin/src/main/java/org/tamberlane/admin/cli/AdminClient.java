@@ -10,18 +10,17 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
@@ -32,9 +31,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Position;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.OtherNodes;
@@ -43,20 +44,37 @@ import org.tamberlane.command.AdminOptions;
 import org.tamberlane.command.UserError;
 
 /**
- * Calls the admin API, moving on to the next URL while a node is down or unavailable. Every call is safe to repeat,
- * but a large file may be what brought a node down, so it goes on only from one that answered or never got it.
+ * Calls the admin API, at other nodes too while one is down, frozen or unavailable. Any thread may use it. Every call is safe to
+ * repeat, but a large file may be what brought a node down, so it goes on only from one that answered or never got it.
  */
 public final class AdminClient implements AutoCloseable {
     private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
-    private static final long NEXT_NODE_MILLIS = 500;
+
+    /** An urgent call goes to all nodes after this long, which leaves a cut most of its 2 s wherever the majority is. */
+    private static final Duration HEAD_START = Duration.ofMillis(150);
+
+    /** Any other goes to all once its node has left a probe unanswered for this long. */
+    private static final Duration PROBE_LIMIT = Duration.ofMillis(350);
+
+    private static final Duration RETRY_GAP = Duration.ofMillis(250);
+
+    /** Nodes that answer 503, as in an election, are asked again for this long, and while any other has yet to answer. */
+    private static final Duration RETRY_LIMIT = Duration.ofSeconds(3);
+
+    private static final long POLL_MILLIS = 25;
     private static final int MAX_LISTED_ROWS = 50;
 
-    private final List<URI> urls;
+    /** The last that served comes first. */
+    private volatile List<URI> urls;
+
     private final String token;
     private final HttpClient http;
 
     private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {}
+
+    /** A successful one. */
+    record Answer(HttpHeaders headers, InputStream body) {}
 
     private Duration longestWait = ChronoUnit.FOREVER.getDuration();
 
@@ -68,7 +86,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     AdminClient(AdminOptions options) {
-        urls = new ArrayList<>(options.urls());
+        urls = List.copyOf(options.urls());
         token = options.token();
         if (!token.chars().allMatch(c -> c >= ' ' && c <= '~')) {
             throw new UserError("the admin token must be one line of plain ASCII");
@@ -102,7 +120,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public InputStream get(String path) throws InterruptedException {
-        return send(path, _ -> {});
+        return sendToAny(path, _ -> {}, false).body();
     }
 
     public List<JsonNode> getRows(String path) throws InterruptedException {
@@ -128,67 +146,151 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** The body of a successful answer, from a node that has just been seen to be awake. A refusal becomes a {@link UserError}. */
+    /** The ledger's position as of now, for a write to send as its fence. Empty until the ledger's format has fences. */
+    Optional<String> position() throws InterruptedException {
+        Answer answer = sendToAny("/v1/bidding", _ -> {}, true);
+        close(answer.body);
+        learnNodes(urls.getFirst(), answer.headers);
+        return answer.headers.firstValue(Position.HEADER);
+    }
+
+    /**
+     * For a call that only one node at a time may have. Returns the body of a successful answer, from a node that has just
+     * been seen to be awake. A refusal becomes a {@link UserError}.
+     */
     public InputStream send(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
         Map<URI, String> failures = new LinkedHashMap<>();
         while (true) {
             if (urlsBut(failures.keySet()).size() > 1) {
                 // The first node that answers becomes the first of the URLs.
-                try {
-                    race("/v1/nodes", _ -> {}, failures).close();
-                } catch (IOException e) {
-                    throw brokeOff(e);
-                }
+                close(new Race("/v1/nodes", _ -> {}, true, failures).run().body);
             }
             URI url = urlsBut(failures.keySet()).stream().findFirst().orElseThrow(() -> noNode(failures));
             Attempt attempt = ask(url, path, UUID.randomUUID().toString(), complete);
             // Hanging up keeps the node from carrying the call out when it wakes. The only node is waited for.
-            Thread vigil = vigil(url).keep(() -> urls.size() > 1 && attempt.answer.cancel(true));
+            Thread watch = watch(url).keep(() -> urls.size() > 1 && attempt.answer.cancel(true));
             try {
-                InputStream body = bodyOf(attempt, failures);
-                if (body != null) {
-                    return body;
+                Answer answer = answerOf(attempt, failures);
+                if (answer != null) {
+                    return answer.body;
                 }
             } finally {
-                vigil.interrupt();
+                watch.interrupt();
             }
         }
     }
 
-    /** As {@link #send}, for a call that counts once however many nodes get it. It asks another while one is silent. */
-    InputStream sendToAny(String path, Consumer<HttpRequest.Builder> complete) throws InterruptedException {
-        return race(path, complete, new LinkedHashMap<>());
+    /**
+     * As {@link #send}, for a read, or a write that counts once under its key however many nodes get it.
+     *
+     * @param urgent it is cheap, and must not wait even for a node that is awake
+     */
+    Answer sendToAny(String path, Consumer<HttpRequest.Builder> complete, boolean urgent) throws InterruptedException {
+        return new Race(path, complete, urgent, new LinkedHashMap<>()).run();
     }
 
-    /** While any node's first answer is awaited, those that have failed are asked again in turn. */
-    private InputStream race(String path, Consumer<HttpRequest.Builder> complete, Map<URI, String> failures)
-            throws InterruptedException {
-        String key = UUID.randomUUID().toString();
-        BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
-        Set<URI> asked = new HashSet<>(failures.keySet());
-        Queue<URI> again = new ArrayDeque<>();
-        boolean hasWaited = false;
-        while (!urlsBut(failures.keySet()).isEmpty()) {
-            URI url = urlsBut(asked).stream().findFirst().orElse(null);
-            if (url == null && hasWaited) {
-                url = again.poll();
-            }
-            if (url != null) {
-                asked.add(url);
-                Attempt attempt = ask(url, path, key, complete);
-                var _ = attempt.answer.whenComplete((_, _) -> ended.add(attempt));
-            }
-            Attempt attempt = ended.poll(NEXT_NODE_MILLIS, TimeUnit.MILLISECONDS);
-            hasWaited = attempt == null;
-            if (attempt != null) {
-                InputStream body = bodyOf(attempt, failures);
-                if (body != null) {
-                    return body;
+    /** One call under one key: at the first node, and at all the others as soon as that one fails or lags. */
+    private final class Race {
+        private final String key = UUID.randomUUID().toString();
+        private final long startNanos = System.nanoTime();
+        private final String path;
+        private final Consumer<HttpRequest.Builder> complete;
+        private final boolean urgent;
+        private final Map<URI, String> failures;
+        private final Set<URI> asked;
+        private final Map<URI, Attempt> pending = new HashMap<>();
+        private final Map<URI, Long> retryNanos = new HashMap<>();
+        private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+        private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
+        private long probedNanos = startNanos;
+        private boolean asksAll;
+
+        /** The nodes that have failed already are left out. */
+        Race(String path, Consumer<HttpRequest.Builder> complete, boolean urgent, Map<URI, String> failures) {
+            this.path = path;
+            this.complete = complete;
+            this.urgent = urgent;
+            this.failures = failures;
+            asked = new HashSet<>(failures.keySet());
+        }
+
+        Answer run() throws InterruptedException {
+            URI first = urlsBut(asked).getFirst();
+            start(first);
+            try {
+                do {
+                    Answer answer = takeNext();
+                    if (answer != null) {
+                        return answer;
+                    }
+                    watchFirst(first);
+                    if (asksAll) {
+                        askOthers();
+                    }
+                } while (!pending.isEmpty() || (!retryNanos.isEmpty() && !hasPassed(RETRY_LIMIT, startNanos)));
+                throw noNode(failures);
+            } finally {
+                for (Attempt loser : pending.values()) {
+                    loser.answer.cancel(true);
+                    var _ = loser.answer.thenAccept(response -> close(response.body()));
                 }
-                again.add(attempt.url);
             }
         }
-        throw noNode(failures);
+
+        private @Nullable Answer takeNext() throws InterruptedException {
+            Attempt attempt = ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            if (attempt == null) {
+                return null;
+            }
+            pending.remove(attempt.url);
+            asksAll = true;
+            Answer answer = answerOf(attempt, failures);
+            // One that is down is worth asking again only while another is waited for anyway.
+            if (!attempt.answer.isCompletedExceptionally() || !pending.isEmpty()) {
+                retryNanos.put(attempt.url, System.nanoTime());
+            }
+            return answer;
+        }
+
+        /** A probe's answer also names the other nodes. */
+        private void watchFirst(URI first) {
+            asksAll |= probe.isCompletedExceptionally() || (urgent && hasPassed(HEAD_START, startNanos));
+            if (pending.containsKey(first) && probe.isDone() && hasPassed(HEAD_START, probedNanos)) {
+                probedNanos = System.nanoTime();
+                probe = watch(first).probe(PROBE_LIMIT).thenAccept(response -> learnNodes(first, response.headers()));
+            }
+        }
+
+        private void askOthers() {
+            urlsBut(asked).forEach(this::start);
+            // Past the limit, only for a node that is silent. Two that refuse in turn would keep each other going.
+            if (!hasPassed(RETRY_LIMIT, startNanos)
+                    || pending.keySet().stream().anyMatch(url -> !failures.containsKey(url))) {
+                List.copyOf(retryNanos.entrySet()).stream()
+                        .filter(failed -> hasPassed(RETRY_GAP, failed.getValue()))
+                        .forEach(failed -> start(failed.getKey()));
+            }
+        }
+
+        private void start(URI url) {
+            Attempt attempt = ask(url, path, key, complete);
+            asked.add(url);
+            retryNanos.remove(url);
+            pending.put(url, attempt);
+            var _ = attempt.answer.whenComplete((_, _) -> ended.add(attempt));
+        }
+    }
+
+    private static boolean hasPassed(Duration time, long sinceNanos) {
+        return System.nanoTime() - sinceNanos >= time.toNanos();
+    }
+
+    private static void close(InputStream body) {
+        try {
+            body.close();
+        } catch (IOException e) {
+            throw brokeOff(e);
+        }
     }
 
     private Attempt ask(URI url, String path, String key, Consumer<HttpRequest.Builder> complete) {
@@ -199,15 +301,15 @@ public final class AdminClient implements AutoCloseable {
         HttpRequest built = request.build();
         boolean hasLargeBody = built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
         return new Attempt(
-                url, hasLargeBody, vigil(url).ask(built, built.timeout().orElse(ANSWER_LIMIT)));
+                url, hasLargeBody, watch(url).ask(built, built.timeout().orElse(ANSWER_LIMIT)));
     }
 
     private List<URI> urlsBut(Set<URI> others) {
         return urls.stream().filter(url -> !others.contains(url)).toList();
     }
 
-    private Vigil vigil(URI url) {
-        return new Vigil(http, at(url, "/console/icon.svg"));
+    private NodeWatch watch(URI url) {
+        return new NodeWatch(http, at(url, "/console/icon.svg"));
     }
 
     private static URI at(URI url, String path) {
@@ -221,23 +323,23 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Null, with one more failure, if another node may do better. */
-    private @Nullable InputStream bodyOf(Attempt attempt, Map<URI, String> failures) throws InterruptedException {
+    private @Nullable Answer answerOf(Attempt attempt, Map<URI, String> failures) throws InterruptedException {
         try {
             HttpResponse<InputStream> response = attempt.answer.get();
             if (response.statusCode() / 100 == 2) {
-                Collections.rotate(urls, -urls.indexOf(attempt.url));
+                prefer(attempt.url);
                 failures.remove(attempt.url);
-                return vigil(attempt.url).guard(response.body(), longestWait);
+                return new Answer(response.headers(), watch(attempt.url).guard(response.body(), longestWait));
             }
             String reason = reason(response);
             if (response.statusCode() != 503) {
                 throw response.statusCode() == 409 ? new Conflict(reason) : new UserError(reason);
             }
             failures.put(attempt.url, reason);
-            learnNodes(attempt.url, response);
+            learnNodes(attempt.url, response.headers());
         } catch (ExecutionException | CancellationException e) {
             boolean isFrozen = e instanceof CancellationException || e.getCause() instanceof CancellationException;
-            String cause = isFrozen ? Vigil.FROZEN : String.valueOf(e.getCause());
+            String cause = isFrozen ? NodeWatch.FROZEN : String.valueOf(e.getCause());
             if (attempt.hasLargeBody && !isFailureToConnect(e.getCause())) {
                 throw new UserError(
                         attempt.url + " took the file and gave no answer: " + cause
@@ -292,17 +394,22 @@ public final class AdminClient implements AutoCloseable {
         return (unlisted > 0 ? text.add("and " + unlisted + " more") : text).toString();
     }
 
+    private synchronized void prefer(URI url) {
+        urls = Stream.concat(Stream.of(url), urls.stream()).distinct().toList();
+    }
+
     /** The token goes on only to nodes that are as safe to reach: over HTTPS, or directly as this one was. */
-    private void learnNodes(URI url, HttpResponse<?> response) {
-        List<URI> nodes = response.headers().firstValue(OtherNodes.HEADER).stream()
+    private synchronized void learnNodes(URI url, HttpHeaders headers) {
+        List<URI> nodes = headers.firstValue(OtherNodes.HEADER).stream()
                 .flatMap(list -> Stream.of(list.split(" ")))
                 .map(URI::create)
                 .toList();
         URI asked = at(url, "");
-        nodes.stream()
+        Set<URI> known = urls.stream().map(each -> at(each, "")).collect(Collectors.toSet());
+        Stream<URI> more = nodes.stream()
                 .filter(node -> nodes.contains(asked) || "https".equals(node.getScheme()))
-                .filter(node -> !node.equals(asked) && !urls.contains(node))
-                .forEach(urls::add);
+                .filter(node -> !known.contains(node));
+        urls = Stream.concat(urls.stream(), more).toList();
     }
 
     private static String reason(HttpResponse<InputStream> response) throws IOException {

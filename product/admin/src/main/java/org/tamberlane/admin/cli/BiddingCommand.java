@@ -4,9 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Position;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
@@ -31,7 +35,7 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
     @Override
     protected void run(AdminClient client) throws InterruptedException {
         try (InputStream answer = switch (action) {
-            case "status" -> client.get("/v1/bidding");
+            case "status" -> client.sendToAny("/v1/bidding", _ -> {}, true).body();
             case "stop", "start" -> turn(client, action.equals("start"));
             default -> throw new UserError("the action must be stop, start or status, not " + action);
         }) {
@@ -50,10 +54,13 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
                 .toString();
         Future<?> warning = warnUnlessConfirmed("The switch");
         try {
-            return client.sendToAny(
-                    "/v1/bidding",
-                    request ->
-                            request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body)));
+            // A stop loosens nothing, so it waits for no read.
+            Optional<String> fence = enabled ? client.position() : Optional.empty();
+            Consumer<HttpRequest.Builder> put = request -> {
+                request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body));
+                fence.ifPresent(position -> request.header(Position.FENCE_HEADER, position));
+            };
+            return client.sendToAny("/v1/bidding", put, true).body();
         } finally {
             warning.cancel(false);
         }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +18,10 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.Position;
+import org.tamberlane.admin.http.Lane;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.UserError;
@@ -50,8 +55,12 @@ final class ImportCommand extends AdminCommand {
                     "Raise a budget or a price more than tenfold, or remove a total budget, without asking, as a script must.")
     private boolean yes;
 
+    /** Read once, so that it also covers the time in which the user is asked about steep raises. */
+    private @Nullable String fence;
+
     @Override
     protected void run(AdminClient client) throws InterruptedException {
+        fence = null;
         byte[] bytes = read();
         if (bytes.length > LONG_IMPORT_BYTES) {
             progress("Checking " + (bytes.length >> 20) + " MiB of campaigns");
@@ -81,19 +90,33 @@ final class ImportCommand extends AdminCommand {
     }
 
     private void send(AdminClient client, byte[] bytes, boolean refuseSteepRaises) throws InterruptedException {
+        // A small file counts once at any number of nodes, so its whole answer can be raced for.
+        boolean isSmall = bytes.length <= Lane.SMALL_BYTES;
         String path = AdminClient.path(
-                "/v1/campaigns", "dry_run", dryRun, "progress", true, "refuse_steep_raises", refuseSteepRaises);
+                "/v1/campaigns", "dry_run", dryRun, "progress", !isSmall, "refuse_steep_raises", refuseSteepRaises);
+        Consumer<HttpRequest.Builder> complete = request -> {
+            request.header("Content-Type", contentType(bytes))
+                    .method(replace ? "POST" : "PATCH", BodyPublishers.ofByteArray(bytes));
+            if (fence != null) {
+                request.header(Position.FENCE_HEADER, fence);
+            }
+        };
         Future<?> warning = dryRun ? CompletableFuture.completedFuture(null) : warnUnlessConfirmed("The import");
-        try (InputStream answer = client.send(
-                path,
-                request -> request.header("Content-Type", contentType(bytes))
-                        .method(replace ? "POST" : "PATCH", BodyPublishers.ofByteArray(bytes)))) {
+        try (InputStream answer = open(client, path, complete, isSmall)) {
             report(outcome(new BufferedReader(new InputStreamReader(answer, UTF_8))));
         } catch (IOException e) {
             throw new UserError("the import broke off midway; it is safe to run it again", e);
         } finally {
             warning.cancel(false);
         }
+    }
+
+    private InputStream open(AdminClient client, String path, Consumer<HttpRequest.Builder> complete, boolean isSmall)
+            throws InterruptedException {
+        if (fence == null && !dryRun) {
+            fence = client.position().orElse(null);
+        }
+        return isSmall ? client.sendToAny(path, complete, false).body() : client.send(path, complete);
     }
 
     private byte[] read() {

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class VigilTest {
+class NodeWatchTest {
     private static final Duration LIMIT = Duration.ofSeconds(3);
 
     @ParameterizedTest
@@ -63,7 +63,7 @@ class VigilTest {
 
     private static CompletableFuture<HttpResponse<InputStream>> ask(ServerSocket node, Duration limit) {
         URI url = URI.create("http://127.0.0.1:" + node.getLocalPort());
-        return new Vigil(HttpClient.newHttpClient(), url)
+        return new NodeWatch(HttpClient.newHttpClient(), url)
                 .ask(HttpRequest.newBuilder(url).build(), limit);
     }
 
@@ -85,7 +85,7 @@ class VigilTest {
                             HttpResponse.BodyHandlers.ofInputStream())
                     .body();
 
-            InputStream guarded = new Vigil(http, url.resolve("/probe")).guard(body, Duration.ofMillis(1));
+            InputStream guarded = new NodeWatch(http, url.resolve("/probe")).guard(body, Duration.ofMillis(1));
 
             assertThatIOException().isThrownBy(guarded::read).withMessageContaining("closed");
         } finally {

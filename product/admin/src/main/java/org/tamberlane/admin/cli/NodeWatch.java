@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Tells a node that is frozen from one that is busy with a long call, by asking it something that takes no work. */
-record Vigil(HttpClient http, URI probe) {
+record NodeWatch(HttpClient http, URI probe) {
     static final Duration SILENCE = Duration.ofSeconds(5);
     static final String FROZEN = "it has answered nothing for " + SILENCE.toSeconds() + " s";
 
@@ -33,6 +33,12 @@ record Vigil(HttpClient http, URI probe) {
             sent.cancel(true);
             return CompletableFuture.failedFuture(new HttpTimeoutException("request timed out"));
         });
+    }
+
+    /** Fails unless the node answers within the limit. */
+    CompletableFuture<HttpResponse<Void>> probe(Duration limit) {
+        return http.sendAsync(
+                HttpRequest.newBuilder(probe).timeout(limit).build(), HttpResponse.BodyHandlers.discarding());
     }
 
     /** Calls {@code onSilence} after each probe that gets no answer, until that returns true or the thread is interrupted. */
