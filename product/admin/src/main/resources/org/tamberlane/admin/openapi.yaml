@@ -34,6 +34,8 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}
       requestBody:
         required: true
@@ -50,6 +52,8 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}
       requestBody:
         required: true
@@ -75,6 +79,7 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: If-None-Match, in: header, description: "* writes only if the campaign is new", schema: {type: string}}
       requestBody:
         required: true
@@ -91,6 +96,7 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: if_status, in: query, description: Writes only if this is its status, schema: {$ref: "#/components/schemas/Status"}}
         - {name: if_daily_budget, in: query, description: Writes only if this is its daily budget, schema: {type: string}}
       requestBody:
@@ -255,6 +261,7 @@ paths:
       x-role: operate
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
       requestBody:
         required: true
         content:
@@ -378,6 +385,11 @@ components:
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     If-Match: {name: If-Match, in: header, description: The ETag that was read; a stale one gets 412, schema: {type: string}}
     Idempotency-Key: {name: Idempotency-Key, in: header, description: A call that is repeated under the same key is applied once, schema: {type: string}}
+    Tamberlane-Fence:
+      name: Tamberlane-Fence
+      in: header
+      description: The Tamberlane-Position header of an earlier answer. The write gets 412 if it would loosen anything that was set since
+      schema: {type: string}
     dry_run: {name: dry_run, in: query, description: Show the changes and make none, schema: {type: boolean}}
     refuse_steep_raises:
       name: refuse_steep_raises
@@ -699,7 +711,7 @@ components:
     MoneyNow:
       type: object
       additionalProperties: false
-      required: [campaign, day, time, day_start, day_end, budget, charged, awaiting_outcome, leased, free, refused, refused_earlier, charged_all_days, plan]
+      required: [campaign, day, time, day_start, day_end, budget, charged, written_off, awaiting_outcome, leased, free, refused, refused_earlier, charged_all_days, plan]
       properties:
         campaign: {$ref: "#/components/schemas/Id"}
         day: {$ref: "#/components/schemas/Day"}
@@ -709,6 +721,7 @@ components:
         budget: {$ref: "#/components/schemas/Dollars"}
         charged: {$ref: "#/components/schemas/Dollars"}
         awaiting_outcome: {$ref: "#/components/schemas/Dollars"}
+        written_off: {$ref: "#/components/schemas/SignedDollars", description: What today's wins cost beyond their charges}
         leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
         free: {$ref: "#/components/schemas/Dollars"}
         refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}

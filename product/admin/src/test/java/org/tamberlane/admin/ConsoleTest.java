@@ -13,6 +13,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +39,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.support.ui.ExpectedConditions;
 import org.openqa.selenium.support.ui.Wait;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
@@ -319,6 +322,154 @@ class ConsoleTest {
     }
 
     @Test
+    void aResumeThatIsRefusedIsNotSentAgainOverALaterPause() {
+        api.patch("sale", "{\"status\": \"paused\"}");
+        open("write", "campaigns/sale");
+        WebElement resume = control("#pause");
+        var edits = new AtomicInteger();
+        var letThrough = new CompletableFuture<Boolean>();
+        api.serve("/v1/campaigns/sale", request -> {
+            if (request.method().equals("PATCH") && edits.incrementAndGet() == 1) {
+                letThrough.join();
+            }
+            api.api.handle(request);
+        });
+        try {
+            resume.click();
+            wait.until(_ -> edits.get() == 1);
+            control("#nav-campaigns").click();
+            click("tbody a");
+            control("#pause").click();
+            awaitText("#outcome", "Resumed.");
+            control("#pause").click();
+            awaitText("#outcome", "Paused.");
+        } finally {
+            letThrough.complete(true);
+        }
+
+        wait.until(_ -> text("#notices").matches("(?s).*(Not saved|Resumed).*"));
+        assertThat(stored()).isEqualTo("100.00 paused");
+        assertThat(edits).hasValue(3);
+
+        control("#sign-out").click();
+        wait.until(_ -> !text("body").contains("sale"));
+    }
+
+    @Test
+    void anOldPageDoesNotResumeOverAPauseThatChangedNothing() {
+        api.patch("sale", "{\"status\": \"paused\"}");
+        open("write", "campaigns/sale");
+        WebElement resume = control("#pause");
+        api.shardOf("sale").beforeSubmit = _ -> {
+            api.shardOf("sale").beforeSubmit = _ -> {};
+            api.patch("sale", "{\"status\": \"paused\"}");
+        };
+
+        resume.click();
+
+        awaitText("#outcome", "Not saved: this campaign was edited after");
+        assertThat(stored()).isEqualTo("100.00 paused");
+    }
+
+    @Test
+    void aSteepRaiseAndAnArchivedCampaignAreAskedAbout() {
+        api.patch("sale", "{\"status\": \"archived\"}");
+        open("write", "campaigns/sale");
+
+        control("#pause").click();
+        wait.until(ExpectedConditions.alertIsPresent()).dismiss();
+        typeBudget("100000" + Keys.ENTER);
+        wait.until(ExpectedConditions.alertIsPresent()).dismiss();
+        awaitText("#outcome", "Not saved");
+        assertThat(stored()).isEqualTo("100.00 archived");
+
+        control("#save").click();
+        wait.until(ExpectedConditions.alertIsPresent()).accept();
+        awaitText("#outcome", "The budget is saved.");
+        assertThat(stored()).isEqualTo("100000.00 archived");
+    }
+
+    @Test
+    void aMistypedSiteIsNotBlamedOnEarlierAuctions() {
+        fleet.match("sale", 0, 50);
+        open("read", "campaigns/sale");
+        awaitText(".verdict", "campaigns that bid more");
+
+        api.patch("sale", "{\"bid_cpm\": 9, \"targeting\": {\"properties\": [\"exmaple.com\"]}}");
+        fleet.match("sale", 0, 50);
+        fleet.pass(104);
+
+        awaitText(".verdict", "No sampled request has matched");
+    }
+
+    @Test
+    void anAsapCampaignDoesNotBlamePacing() {
+        api.patch("sale", "{\"pacing\": \"asap\"}");
+        api.match("sale", 0, 0, 50);
+        fleet.pass(1);
+        open("read", "campaigns/sale");
+
+        awaitText(".verdict", "the wait for money to reach the bidders");
+        assertThat(text(".funnel")).contains("Waiting for money").doesNotContain("Paced");
+    }
+
+    @Test
+    void aRegionWhoseUnreadyBidderBidsIsNotSaidToMakeNoBids() {
+        fleet.bidderProblems = List.of("it is warming up");
+        fleet.pass(2);
+        open("read", "");
+
+        awaitText(WEST, "Degraded");
+    }
+
+    @Test
+    void writeOffsAndMoneyPastACutAreExplained() {
+        var wins = new TestWins(api);
+        wins.add("sale", "one", 2_000_000);
+        wins.add("sale", "one", 500_000_000);
+        api.patch("sale", "{\"daily_budget\": 0.001}");
+        open("read", "campaigns/sale");
+
+        awaitText(".money", "$0.0035 more than the budget");
+        assertThat(text(".money")).contains("$0.4975 of today's wins were written off");
+    }
+
+    @Test
+    void theListKeepsItsFocusAndItsSearch() {
+        open("read", "campaigns");
+        control("#search").sendKeys("sale");
+        awaitText("#scope", "Only the campaign");
+        browser.executeScript("document.querySelector('tbody a').focus()");
+
+        api.patch("sale", "{\"daily_budget\": 7}");
+        awaitText("tbody", "$7.00");
+        assertThat(browser.switchTo().activeElement().getText()).isEqualTo("sale");
+
+        browser.navigate().refresh();
+        awaitText("#scope", "Only the campaign");
+    }
+
+    @Test
+    void noPageScrollsSidewaysOnAPhone() {
+        api.put(campaign("long").put("advertiser", "x".repeat(100))).expect(201);
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", false));
+        try {
+            open("write", "");
+            Map.of("", "Nodes", "campaigns", "long", "campaigns/long", "Funnel").forEach((page, content) -> {
+                browser.get(api.uri("/#/") + page);
+                awaitText("main", content);
+                assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+                        .as(page)
+                        .isLessThanOrEqualTo(360);
+            });
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    @Test
     void aConfirmationGoesOnceItIsNoLongerTrue() {
         fleet.match("sale", 50, 0);
         open("write", "campaigns/sale");
@@ -419,15 +570,15 @@ class ConsoleTest {
     void aReaderChangesNothing() {
         open("read", "campaigns/sale");
         assertThat(browser.getCurrentUrl()).doesNotContain("token");
-        control("#pause").click();
-        awaitText("#outcome", "has the read role");
-        assertThat(stored()).isEqualTo("100.00 active");
+        awaitText(".money", "Free");
+
+        assertThat(text("main")).doesNotContain("Pause", "Save");
     }
 
     @Test
     void noNumberOfClicksOnSaveOverwritesAnotherTabsCut() {
         open("write", "campaigns/sale");
-        typeBudget("900");
+        typeBudget("500");
         api.patch("sale", "{\"daily_budget\": 51}");
         doubleClick("#save");
         awaitText("#outcome", "someone else changed this campaign's budget to $51.00");
@@ -438,9 +589,9 @@ class ConsoleTest {
         assertThat(text("#outcome")).startsWith("Not saved");
         assertThat(stored()).isEqualTo("51.00 active");
 
-        typeBudget("900" + Keys.ENTER);
+        typeBudget("500" + Keys.ENTER);
         awaitText("#outcome", "The budget is saved.");
-        assertThat(stored()).isEqualTo("900.00 active");
+        assertThat(stored()).isEqualTo("500.00 active");
     }
 
     @Test
@@ -496,7 +647,7 @@ class ConsoleTest {
         awaitText("main", "Live");
         api.awake = new CompletableFuture<>();
         awaitText("#trouble", "No news of the fleet");
-        assertThat(text("body")).doesNotContain("Live", "Healthy", "does not answer");
+        assertThat(text("body")).doesNotContain("Live", "Healthy", "No ledger node");
         api.awake.complete(true);
         awaitText("main", "Live");
         wait.until(_ -> !browser.findElement(By.id("trouble")).isDisplayed());

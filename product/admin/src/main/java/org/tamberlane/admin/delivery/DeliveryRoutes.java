@@ -46,7 +46,7 @@ public record DeliveryRoutes(
         List<NodeReport> bidders = board.liveBidders();
         var diagnosis = new Diagnosis(situation, campaign, fleet.get(), bidders);
         BiddingHours hours = hours(situation);
-        Funnels.Lately lately = funnels.lately(funnel);
+        Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {
             diagnosis.checkDelay(situation, hours);
         }
@@ -54,8 +54,10 @@ public record DeliveryRoutes(
                 view.get().regions(List.of(situation.stops())),
                 diagnosis.stoppedExchanges(),
                 bidders.stream().map(NodeReport::traffic).reduce(Traffic.NONE, Traffic::plus));
-        boolean totalBinds = situation.money().total() < situation.money().budget();
-        Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around, totalBinds);
+        String heldBackBy = situation.money().total() < situation.money().budget()
+                ? "its total budget"
+                : campaign.pacing() == Campaign.Pacing.ASAP ? "the wait for money to reach the bidders" : "pacing";
+        Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around, heldBackBy);
         ObjectNode json =
                 heading(situation).put("state", Json.name(verdict.state())).put("summary", verdict.summary());
         ArrayNode problems = json.putArray("problems");
@@ -83,6 +85,7 @@ public record DeliveryRoutes(
                 .put("day_end", time(standing.dayEndMillis()))
                 .put("budget", Money.format(standing.budgetNanoUsd()))
                 .put("charged", Money.format(standing.chargedNanoUsd()))
+                .put("written_off", Money.format(situation.writtenOffNanoUsd()))
                 .put("awaiting_outcome", Money.format(standing.awaitingNanoUsd()))
                 .put("free", Money.format(standing.freeNanoUsd()))
                 .put("refused", Money.format(standing.refused().nanoUsd()))

@@ -3,12 +3,14 @@ package org.tamberlane.admin.delivery;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
@@ -27,6 +29,8 @@ final class Diagnosis {
     record Obstacle(String code, String detail) {}
 
     static final String NO_BIDDERS = "no_bidders";
+
+    private static final DateTimeFormatter HOUR = DateTimeFormatter.ofPattern("EEEE HH:mm", Locale.ENGLISH);
 
     private final List<Obstacle> obstacles = new ArrayList<>();
     private final List<String> stoppedExchanges = new ArrayList<>();
@@ -79,18 +83,23 @@ final class Diagnosis {
         check(
                 offer.startTime() != null && now.isBefore(offer.startTime()),
                 "not_started",
-                "It starts at " + offer.startTime() + ".");
+                "It starts at " + local(offer.startTime(), zone) + ".");
         check(
                 offer.endTime() != null && !now.isBefore(offer.endTime()),
                 "ended",
-                "It ended at " + offer.endTime() + ".");
+                "It ended at " + local(offer.endTime(), zone) + ".");
         OffsetDateTime local = now.atOffset(zone.getOffset(now));
         int hour = (local.getDayOfWeek().getValue() - 1) * 24 + local.getHour();
         List<Integer> hours = offer.targeting().hoursOfWeek();
         check(
                 !hours.isEmpty() && !hours.contains(hour),
                 "outside_hours",
-                "This is hour " + hour + " of its week, which it does not target.");
+                "It is %s in its time zone, and its hours leave that out (hour %d of its week)."
+                        .formatted(HOUR.format(local), hour));
+    }
+
+    private static String local(@Nullable Instant time, ZoneRules zone) {
+        return time == null ? "" : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(zone.getOffset(time)));
     }
 
     private void checkMoney(Situation situation) {

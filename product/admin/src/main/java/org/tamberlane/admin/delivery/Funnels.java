@@ -29,10 +29,16 @@ public final class Funnels {
     /** Counts are not missed while the links to a node that has just started are opening. */
     private static final int START_SECONDS = 10;
 
-    /** The counts of one budget day and of the two latest minutes, and the second in which each stage last grew. */
-    record Funnel(Stages today, Stages recent, Stages grewAt) {}
+    /**
+     * The counts of one budget day and of the two latest minutes, and the second in which each stage last grew.
+     *
+     * @param settingsKey of the campaign when its last counts came
+     * @param outdatedUntil counts up to this second may be of its earlier settings
+     */
+    record Funnel(Stages today, Stages recent, Stages grewAt, long settingsKey, long outdatedUntil) {}
 
-    // A campaign's row holds a day and a minute, and then four sets of stages, each in the order of Stages.
+    // A campaign's row holds a day and a minute, and then four sets of stages, each in the order of Stages,
+    // and then what it knows of the campaign's settings.
     private static final int DAY = 0;
     private static final int MINUTE = 1;
     private static final int STAGES = 5;
@@ -40,15 +46,18 @@ public final class Funnels {
     private static final int THIS_MINUTE = TODAY + STAGES;
     private static final int LAST_MINUTE = THIS_MINUTE + STAGES;
     private static final int GREW_AT = LAST_MINUTE + STAGES;
-    private static final int ROW = GREW_AT + STAGES;
+    private static final int SETTINGS_KEY = GREW_AT + STAGES;
+    private static final int OUTDATED_UNTIL = SETTINGS_KEY + 1;
+    private static final int ROW = OUTDATED_UNTIL + 1;
 
     /**
      * What has become of a campaign's matches of late.
      *
      * @param stages the recent counts of just those stages that are still growing
      * @param lastMiss 1 for the stage, other than a bid, that grew last; a sample may take minutes to show a rare match
+     * @param isOutdated it has had matches, but none since its targeting, creatives or price changed
      */
-    record Lately(Stages stages, long secondsSinceBid, Stages lastMiss, long secondsSinceMiss) {}
+    record Lately(Stages stages, long secondsSinceBid, Stages lastMiss, long secondsSinceMiss, boolean isOutdated) {}
 
     private final Shards shards;
     private final InstantSource clock;
@@ -99,20 +108,29 @@ public final class Funnels {
         return new Funnel(
                 stagesAt(row, TODAY),
                 stagesAt(row, THIS_MINUTE).plus(stagesAt(row, LAST_MINUTE)),
-                stagesAt(row, GREW_AT));
+                stagesAt(row, GREW_AT),
+                row[SETTINGS_KEY],
+                row[OUTDATED_UNTIL]);
     }
 
-    Lately lately(Funnel funnel) {
+    /** Differs after an edit that may change what the campaign matches or outbids. It is never zero. */
+    static long settingsKey(CampaignBook book) {
+        return (book.listing().revision() * 1_000_003 + book.terms().bidNanoUsd()) | Long.MIN_VALUE;
+    }
+
+    Lately lately(Funnel funnel, long settingsKey) {
         long now = seconds.get();
         Stages grew = funnel.grewAt();
         long missedAt = Math.max(grew.outbid(), Math.max(grew.paced(), grew.outOfMoney()));
+        long matchedAt = Math.max(missedAt, grew.bid());
         Stages lastMiss =
                 new Stages(0, 1, 1, 1, 0).with(grew, (miss, grewAt) -> grewAt > 0 && grewAt == missedAt ? miss : 0);
         return new Lately(
                 funnel.recent().with(funnel.grewAt(), (count, grewAt) -> now - grewAt <= growingSeconds ? count : 0),
                 grew.bid() > 0 ? now - grew.bid() : NEVER,
                 lastMiss,
-                missedAt > 0 ? now - missedAt : NEVER);
+                missedAt > 0 ? now - missedAt : NEVER,
+                matchedAt > 0 && (funnel.settingsKey() != settingsKey || matchedAt <= funnel.outdatedUntil()));
     }
 
     /** Nothing before this time was counted. */
@@ -137,6 +155,14 @@ public final class Funnels {
             rowsByShard[matches.shard()] = rows;
         }
         advance(rows, row, book.today().epochDay(), clock.millis() / MINUTE_MILLIS);
+        if (rows[row + SETTINGS_KEY] != settingsKey(book)) {
+            // Counts of the old settings can still be on their way only if it has been matching until now.
+            long matchedAt = Arrays.stream(rows, row + GREW_AT, row + GREW_AT + STAGES)
+                    .max()
+                    .orElseThrow();
+            rows[row + OUTDATED_UNTIL] = matchedAt == 0 ? 0 : matchedAt + growingSeconds;
+            rows[row + SETTINGS_KEY] = settingsKey(book);
+        }
         long[] counts = stages(matches, book);
         for (int stage = 0; stage < STAGES; stage++) {
             if (counts[stage] > 0) {

@@ -1,5 +1,6 @@
 package org.tamberlane.admin.delivery;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.tamberlane.escrow.message.Stops;
 record Situation(
         PackedCampaign packed,
         Standing standing,
+        BigInteger writtenOffNanoUsd,
+        long settingsKey,
         BiddingHours.Schedule allHours,
         DayMoney money,
         @Nullable PlanMark planMark,
@@ -33,6 +36,8 @@ record Situation(
         return Optional.of(new Situation(
                 book.packed(),
                 books.reports().standing(id).orElseThrow(),
+                books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),
+                Funnels.settingsKey(book),
                 BiddingHours.Schedule.ofAllHours(book),
                 DayMoney.of(book, books.state().timeline()),
                 book.today().planMark(),

@@ -39,8 +39,8 @@ record Verdict(State state, String summary) {
     /** The no-bids that came of comparing a request with the campaigns. */
     private static final Set<String> MATCHING_REASONS = Set.of("no_funded_match", "no_money", "format");
 
-    /** @param totalBinds its total budget leaves today less than its daily one, so a raise of that would change nothing */
-    static Verdict of(List<Obstacle> obstacles, Funnels.Lately lately, Fleet fleet, boolean totalBinds) {
+    /** @param heldBackBy what keeps money from the bidders while its daily budget has room */
+    static Verdict of(List<Obstacle> obstacles, Funnels.Lately lately, Fleet fleet, String heldBackBy) {
         List<String> unknown = fleet.regionsThatAre(RegionState.UNKNOWN);
         if (!obstacles.isEmpty()) {
             Obstacle first = obstacles.getFirst();
@@ -58,11 +58,11 @@ record Verdict(State state, String summary) {
                     ? "It is bidding"
                     : "It was bidding " + lately.secondsSinceBid() + " s ago";
             return new Verdict(
-                    State.BIDDING, start + (most(now) == now.bid() ? "." : ", but " + whyFewBids(now, totalBinds)));
+                    State.BIDDING, start + (most(now) == now.bid() ? "." : ", but " + whyFewBids(now, heldBackBy)));
         }
         String reason = now.matched() > now.inactive()
-                ? "It is not bidding: " + whyFewBids(now, totalBinds)
-                : whyNoMatch(lately, fleet, totalBinds);
+                ? "It is not bidding: " + whyFewBids(now, heldBackBy)
+                : whyNoMatch(lately, fleet, heldBackBy);
         return unknown.isEmpty()
                 ? new Verdict(State.NOT_BIDDING, reason)
                 : new Verdict(
@@ -78,21 +78,17 @@ record Verdict(State state, String summary) {
         return Collections.max(List.of(stages.bid(), stages.outbid(), stages.paced(), stages.outOfMoney()));
     }
 
-    private static String whyFewBids(Stages stages, boolean totalBinds) {
+    private static String whyFewBids(Stages stages, String heldBackBy) {
         if (most(stages) == stages.outbid()) {
             return "most of its matches go to our campaigns that bid more.";
         }
         return most(stages) == stages.paced()
-                ? heldBackBy(totalBinds) + " holds most of its matches back."
+                ? heldBackBy + " holds most of its matches back."
                 : "its budget was fully committed for most of its matches.";
     }
 
-    private static String heldBackBy(boolean totalBinds) {
-        return totalBinds ? "its total budget" : "pacing";
-    }
-
     /** Its targeting is blamed only if nothing else keeps requests from it. */
-    private static String whyNoMatch(Funnels.Lately lately, Fleet fleet, boolean totalBinds) {
+    private static String whyNoMatch(Funnels.Lately lately, Fleet fleet, String heldBackBy) {
         String stopped = Stream.concat(
                         fleet.regionsThatAre(RegionState.STOPPED).stream().map(name -> "in " + name),
                         fleet.stoppedExchanges().stream().map(name -> "for the exchange " + name))
@@ -116,18 +112,19 @@ record Verdict(State state, String summary) {
                 .findFirst()
                 .map(reason ->
                         "It is not bidding: the bidders turn most requests away, with the reason " + reason + ".")
-                .orElseGet(() -> lastKnownMatch(lately, totalBinds));
+                .orElseGet(() -> lastKnownMatch(lately, heldBackBy));
     }
 
     /** Every bid is counted, but other matches are sampled, so a few seconds without one prove nothing. */
-    private static String lastKnownMatch(Funnels.Lately lately, boolean totalBinds) {
+    private static String lastKnownMatch(Funnels.Lately lately, String heldBackBy) {
+        if (lately.isOutdated()) {
+            return "No sampled request has matched its targeting, creatives and price since they last changed. A sample can miss rare matches.";
+        }
         if (lately.secondsSinceMiss() != Funnels.NEVER && lately.secondsSinceMiss() <= lately.secondsSinceBid()) {
             Stages miss = lately.lastMiss();
             String fate = miss.outbid() > 0
                     ? "went to one of our campaigns that bids more"
-                    : miss.paced() > 0
-                            ? "was held back by " + heldBackBy(totalBinds)
-                            : "found its budget fully committed";
+                    : miss.paced() > 0 ? "was held back by " + heldBackBy : "found its budget fully committed";
             return "It is not bidding: its last sampled match, %d s ago, %s."
                     .formatted(lately.secondsSinceMiss(), fate);
         }

@@ -18,7 +18,8 @@ public final class FleetBoard {
     private static final long SILENT_AFTER_SECONDS = 4;
     private static final long FORGOTTEN_AFTER_SECONDS = Duration.ofMinutes(10).toSeconds();
 
-    record Heard(NodeReport report, long silentSeconds) {
+    /** @param wasReady its report before this one was, so this one's traffic may be from before its problems began */
+    record Heard(NodeReport report, long silentSeconds, boolean wasReady) {
         boolean isSilent() {
             return silentSeconds > SILENT_AFTER_SECONDS;
         }
@@ -40,12 +41,14 @@ public final class FleetBoard {
     private final Deque<Second> history = new ArrayDeque<>();
 
     public synchronized void hear(NodeReport report) {
-        heardByName.put(report.name(), new Heard(report, 0));
+        Heard last = heardByName.get(report.name());
+        boolean wasReady = last != null && last.report().problems().isEmpty();
+        heardByName.put(report.name(), new Heard(report, 0, wasReady));
     }
 
     /** Call it once a second. */
     public synchronized void tick() {
-        heardByName.replaceAll((_, heard) -> new Heard(heard.report(), heard.silentSeconds() + 1));
+        heardByName.replaceAll((_, heard) -> new Heard(heard.report(), heard.silentSeconds() + 1, heard.wasReady()));
         heardByName.values().removeIf(heard -> heard.silentSeconds() > FORGOTTEN_AFTER_SECONDS);
     }
 

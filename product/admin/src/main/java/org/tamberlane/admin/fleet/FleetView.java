@@ -95,7 +95,7 @@ public final class FleetView {
 
     /** A node's latest report, however old. */
     Optional<Heard> heard(String name) {
-        return Optional.ofNullable(name.equals(self.name()) ? new Heard(self, 0) : heardByName.get(name));
+        return Optional.ofNullable(name.equals(self.name()) ? new Heard(self, 0, true) : heardByName.get(name));
     }
 
     String self() {
@@ -126,7 +126,7 @@ public final class FleetView {
                             : "Its brokers and bidders are down, or cut off from this node.");
         } else if (stoppedShards == stops.size()) {
             return new Region(name, RegionState.STOPPED, "The stop switch has stopped it.");
-        } else if (servesBids(nodes) && bidders.stream().noneMatch(Node::isWell)) {
+        } else if (servesBids(nodes) && bidders.stream().noneMatch(bidder -> bidder.isWell() || isBidding(bidder))) {
             boolean heard = bidders.stream().anyMatch(Node::isHeard);
             return new Region(name, RegionState.NOT_BIDDING, heard ? "No bidder is ready." : "No bidder is reporting.");
         } else if (troubled > 0) {
@@ -137,6 +137,15 @@ public final class FleetView {
             return new Region(name, RegionState.DEGRADED, "The stop switch has stopped it for some campaigns.");
         }
         return new Region(name, RegionState.HEALTHY, "All of its nodes are ready.");
+    }
+
+    /** One that is not ready, as just after its start, still bids on the requests that reach it. */
+    private boolean isBidding(Node bidder) {
+        return bidder.isHeard()
+                && heard(bidder.name())
+                        .filter(heard ->
+                                !heard.wasReady() && heard.report().traffic().bids() > 0)
+                        .isPresent();
     }
 
     private boolean isStopped(String region, Stops stops) {

@@ -34,7 +34,8 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
         }
         request.setAnswerHeader("Access-Control-Allow-Origin", origin);
         if (!preflight) {
-            request.setAnswerHeader("Access-Control-Expose-Headers", HEADER + ", " + Position.HEADER);
+            request.setAnswerHeader(
+                    "Access-Control-Expose-Headers", String.join(", ", HEADER, Router.ROLE_HEADER, Position.HEADER));
             return false;
         }
         request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");

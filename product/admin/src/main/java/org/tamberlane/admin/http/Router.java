@@ -19,6 +19,8 @@ import org.tamberlane.node.web.WebRequest;
 /** Finds a request's route, checks its token, waits for room in its lane, and turns failures into problem documents. */
 public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    static final String ROLE_HEADER = "Admin-Role";
+
     private static final String BEARER = "Bearer ";
 
     private final List<Route> routes;
@@ -96,6 +98,7 @@ public final class Router {
                     "the token '%s' has the %s role, and this call needs %s"
                             .formatted(token.name(), Json.name(token.role()), Json.name(needed)));
         }
+        reply.header(ROLE_HEADER, Json.name(token.role()));
         boolean readOnly = token.role() == AdminToken.Role.READ;
         if (readOnly) {
             ticket.markReadOnly();

@@ -12,7 +12,7 @@ export class Refusal extends Error {
 }
 
 export const isSignedIn = () => sessionStorage.getItem(TOKEN) !== null;
-export const signOut = () => sessionStorage.removeItem(TOKEN);
+export const signOut = () => sessionStorage.clear();
 
 /** @type {(token: string) => void} */
 export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
@@ -23,83 +23,102 @@ let origins = [location.origin];
 /** From an address that the fleet does not list, such as a tunnel's, the token goes only where no network can read it. */
 const PRIVATE_ORIGIN = /^(https:\/\/|http:\/\/(localhost|127(\.\d+){3}|\[::1]):)/;
 
-/** How long a node may be silent before the next is asked as well. A node with no majority refuses an edit in 0.5 s. */
-const NEXT_NODE_MILLIS = { edit: 500, read: 2000 };
+/** How long the first node has before all the others are asked too. It leaves a cut most of its 2 s. */
+const HEAD_START_MILLIS = { edit: 150, read: 2000 };
+
+/** Nodes that refuse an edit, as in an election, are asked again for this long, and while any other has yet to answer. */
+const RETRY_MILLIS = 3000;
+const RETRY_GAP_MILLIS = 250;
 
 /** After this long a call is given up, at every node that still has it. */
 const CALL_MILLIS = 30_000;
 
 /**
- * The first answer that is not a 503, or else the last 503 or failure. While a node keeps silent, those that failed are asked
- * again in turn. An edit's key makes it count once, however many nodes get it.
+ * The first answer that is not a 503, or else the last 503 or failure. An edit's key makes it count once, however many nodes get it.
  * @type {(path: string, token: string, request: RequestInit) => Promise<Response>}
  */
 function fetchAnywhere(path, token, request) {
-  const headers = { Authorization: `Bearer ${token}` };
+  const headers = { ...request.headers, Authorization: `Bearer ${token}` };
   if (request.method) {
     headers["Idempotency-Key"] = crypto.getRandomValues(new Uint32Array(4)).join("-");
   }
+  const retryUntil = performance.now() + (request.method ? RETRY_MILLIS : 0);
   const deadline = AbortSignal.timeout(CALL_MILLIS);
-  /** @type {Set<AbortController>} */
-  const waiting = new Set();
+  /** @type {Map<string, AbortController>} */
+  const waiting = new Map();
   /** @type {Set<string>} */
-  const tried = new Set();
-  /** @type {string[]} */
-  const failed = [];
+  const failed = new Set();
   /** @type {Response | undefined} */
   let lastResponse;
-  let timer = 0;
   let ended = false;
-  const untried = () => origins.find((each) => !tried.has(each));
+  const goesOn = () => performance.now() < retryUntil || [...waiting.keys()].some((origin) => !failed.has(origin));
   return new Promise((resolve, reject) => {
-    function askNext() {
-      clearTimeout(timer);
-      timer = setTimeout(askNext, NEXT_NODE_MILLIS[request.method ? "edit" : "read"]);
-      const origin = untried() ?? failed.shift();
-      if (origin) {
-        ask(origin);
+    function askOthers() {
+      for (const origin of origins) {
+        if (!ended && !waiting.has(origin) && !failed.has(origin)) ask(origin);
+      }
+    }
+
+    function end() {
+      ended = true;
+      for (const other of waiting.values()) other.abort();
+      if (lastResponse && !deadline.aborted) {
+        resolve(lastResponse);
+      } else {
+        reject(new Error(deadline.aborted ? "no ledger node answered in time" : "no ledger node can be reached"));
       }
     }
 
     /** @type {(origin: string) => Promise<void>} */
     async function ask(origin) {
       const abort = new AbortController();
-      tried.add(origin);
-      waiting.add(abort);
+      waiting.set(origin, abort);
       const url = origin === location.origin ? `v1/${path}` : `${origin}/v1/${path}`;
       const signal = AbortSignal.any([abort.signal, deadline]);
       // With its cache in play, a browser keeps an edit waiting behind a read of the same URL.
-      const outcome = await fetch(url, { ...request, headers, signal, cache: "no-store" }).catch((error) => error);
-      waiting.delete(abort);
+      const response = await fetch(url, { ...request, headers, signal, cache: "no-store" }).catch(() => undefined);
+      waiting.delete(origin);
       if (ended) {
         return;
       }
-      const isResponse = outcome instanceof Response;
-      const nodes = (isResponse && outcome.headers.get("Admin-Nodes")?.split(" ")) || [];
-      const answered = isResponse && outcome.status !== 503;
+      const nodes = response?.headers.get("Admin-Nodes")?.split(" ") ?? [];
+      const answered = response !== undefined && response.status !== 503;
       if (nodes.length > 0) {
         const safe = nodes.filter((node) => nodes.includes(location.origin) || PRIVATE_ORIGIN.test(node));
         origins = [...new Set([answered ? origin : origins[0], location.origin, ...safe])];
       }
-      lastResponse = isResponse ? outcome : lastResponse;
-      ended = answered || deadline.aborted || (waiting.size === 0 && !untried());
-      if (ended) {
-        clearTimeout(timer);
-        for (const other of waiting) other.abort();
-        if (lastResponse && !deadline.aborted) {
-          resolve(lastResponse);
-        } else {
-          reject(deadline.reason ?? outcome);
-        }
-      } else {
-        failed.push(origin);
-        if (untried()) askNext();
+      lastResponse = response ?? lastResponse;
+      if (answered || deadline.aborted) {
+        end();
+        return;
+      }
+      failed.add(origin);
+      askOthers();
+      if (goesOn()) {
+        await new Promise((resume) => setTimeout(resume, RETRY_GAP_MILLIS));
+      }
+      if (!ended && goesOn()) {
+        ask(origin);
+      } else if (!ended && waiting.size === 0) {
+        end();
       }
     }
 
-    askNext();
+    ask(origins[0]);
+    setTimeout(askOthers, HEAD_START_MILLIS[request.method ? "edit" : "read"]);
   });
 }
+
+/** @type {WeakMap<object, string | null>} */
+const positions = new WeakMap();
+
+/** Where the ledger stood when it gave this answer, for an edit to send as its fence. Null before format 7. */
+export const positionOf = (/** @type {object} */ answer) => positions.get(answer);
+
+let role = "";
+
+/** Whether the last answer said that the token may change nothing. */
+export const isReader = () => role === "read";
 
 /** @type {(path: string, request?: RequestInit) => Promise<any>} */
 export async function call(path, request = {}) {
@@ -115,5 +134,7 @@ export async function call(path, request = {}) {
   if (!response.ok) {
     throw new Refusal(body);
   }
+  positions.set(body, response.headers.get("Tamberlane-Position"));
+  role = response.headers.get("Admin-Role") ?? "";
   return body;
 }

@@ -14,6 +14,7 @@ export function campaignPage(root, id) {
   /** @type {any} */
   let campaign;
   let zoneRules = "";
+  let hasEnded = false;
 
   /**
    * An answer that was asked for after all that is shown counts whatever its version, since a restore takes versions back.
@@ -38,7 +39,11 @@ export function campaignPage(root, id) {
       heading,
       el(
         "div",
-        el("div.row", el("h1", id), pill(campaign.status, campaign.status)),
+        el(
+          "div.row",
+          el("h1", id),
+          campaign.status === "active" && hasEnded ? pill("grey", "ended") : pill(campaign.status, campaign.status),
+        ),
         el("p.muted", facts.join("  ·  ")),
       ),
     );
@@ -50,6 +55,7 @@ export function campaignPage(root, id) {
     const before = campaign;
     const [fresh, money, funnel] = await Promise.all([call(path), call(`${path}/money`), call(`${path}/funnel`)]);
     zoneRules = funnel.time_zone_edition ? ` (rules of ${funnel.time_zone_edition})` : "";
+    hasEnded = funnel.problems.some((/** @type {any} */ problem) => problem.code === "ended");
     show(fresh, campaign === before);
     if (fresh.status !== campaign.status) {
       // These were read before the user's own edit.
@@ -61,7 +67,7 @@ export function campaignPage(root, id) {
       ...(funnel.shortfall ? [el("p.banner.amber.shortfall", funnel.shortfall.detail)] : []),
       ...funnel.warnings.map((/** @type {any} */ warning) => el("p.banner.violet.warning", warning.detail)),
       el("div.split", spendCard(money, campaign), moneyCard(money, campaign)),
-      funnelCard(funnel, campaign.time_zone),
+      funnelCard(funnel, campaign),
     );
   }
   return { refreshes: [{ about: "this campaign", part: body, everyMillis: 2000, run: refresh }] };
@@ -120,6 +126,7 @@ function moneyCard(money, campaign) {
       parts.push({ label, value, tone: "bad" });
     }
   }
+  const over = sum() - Number(money.budget);
   const all = bar(parts, sum());
   all.classList.add("tall");
   return el(
@@ -130,6 +137,16 @@ function moneyCard(money, campaign) {
     ...parts.map((part) =>
       el("div.row.apart", el(`span.key.muted.${part.tone}`, part.label), el("span", dollars(part.value))),
     ),
+    over >= LEAST_DOLLARS &&
+      el(
+        "p.banner.amber",
+        `These come to ${dollars(over)} more than the budget. Bids sent before a cut can't be recalled, nor can wins that are billed late. No more is bid.`,
+      ),
+    Number(money.written_off) > 0 &&
+      el(
+        "p.muted",
+        `${dollars(money.written_off)} of today's wins were written off, and not charged. They still count as won.`,
+      ),
     Number(money.refused_earlier) > 0 &&
       el(
         "p.muted",
@@ -138,13 +155,13 @@ function moneyCard(money, campaign) {
   );
 }
 
-/** @type {(funnel: any, timeZone: string) => HTMLElement} */
-function funnelCard(funnel, timeZone) {
+/** @type {(funnel: any, campaign: any) => HTMLElement} */
+function funnelCard(funnel, { time_zone: timeZone, pacing }) {
   const stages = [
     ["Matched", funnel.matched, "blue"],
     ...(funnel.inactive > 0 ? [["While paused", funnel.inactive, "grey"]] : []),
     ["Outbid by our other campaigns", funnel.outbid, "grey"],
-    ["Paced", funnel.paced, "grey"],
+    [pacing === "asap" ? "Waiting for money" : "Paced", funnel.paced, "grey"],
     ["Out of money", funnel.out_of_money, "bad"],
     ["Bid", funnel.bid, "amber"],
     ["Won", funnel.won, "green"],

@@ -18,11 +18,13 @@ const HEADINGS = [
   "Share of budget",
 ];
 
-/** Kept while the user looks at one campaign. */
-const query = { q: "", match: "best", status: "", sort: "charged", page: 1, limit: PAGE_ROWS };
+const QUERY = "tamberlane-search";
+const FIRST_QUERY = { q: "", match: "best", status: "", sort: "charged", page: 1, limit: PAGE_ROWS };
 
 /** @type {(root: HTMLElement, report: (work: Promise<void>) => void) => import("./main.js").Page} */
 export function campaignsPage(root, report) {
+  /** Kept through a reload, and while the user looks at one campaign. */
+  const query = { ...FIRST_QUERY, ...JSON.parse(sessionStorage.getItem(QUERY)) };
   const totals = el("div.columns");
   const scope = set(el("div.row.muted"), { id: "scope" });
   const rows = el("tbody");
@@ -55,6 +57,7 @@ export function campaignsPage(root, report) {
   /** @type {(changes: Partial<typeof query>) => void} */
   function ask(changes) {
     Object.assign(query, { page: 1 }, changes);
+    sessionStorage.setItem(QUERY, JSON.stringify(query));
     report(refresh());
   }
 

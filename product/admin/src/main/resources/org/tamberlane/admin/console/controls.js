@@ -1,5 +1,5 @@
 /** A campaign's budget field and its pause button. They send one edit at a time, and only what the user saw and chose. */
-import { call, Refusal } from "./api.js";
+import { call, isReader, positionOf, Refusal } from "./api.js";
 import { el, set } from "./dom.js";
 import { dollars } from "./format.js";
 import { notice } from "./notices.js";
@@ -9,12 +9,15 @@ const RELABELLED_MILLIS = 1000;
 
 /** An edit that has had no answer for this long is reported as not in force. */
 const UNCONFIRMED_MILLIS = 2500;
-/** How often an edit is sent while other fields keep changing under it. */
-const ATTEMPTS = 3;
+
+/** As for an import, a raise by more than this factor is asked about. */
+const STEEP_FACTOR = 10;
 
 /** As in 1.500, which is fifteen hundred in much of the world. */
 const READS_TWO_WAYS = /^[1-9]\d{0,2}\.\d{3}$/;
 
+const SET_AGAIN = "this campaign was edited after this page had read it. Check it, and try again.";
+const BUTTONS = { active: "Pause", paused: "Resume", archived: "Reactivate" };
 const MADE = { active: "resumed", paused: "paused", archived: "archived" };
 
 /** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
@@ -35,8 +38,13 @@ export function campaignControls(id, path, show) {
   let unconfirmed = null;
   /** The field that a green confirmation on screen is about. @type {string | null} */
   let confirmed = null;
+  /** The field and value of an edit that ended without an answer. @type {[string, string | number] | null} */
+  let unanswered = null;
   let sending = false;
   let relabelling = 0;
+
+  /** @type {(field: string, value: string | number) => boolean} */
+  const isStored = (field, value) => campaign[field] === value || Number(campaign[field]) === Number(value);
 
   const hasCursor = () => document.activeElement === budget;
 
@@ -56,12 +64,15 @@ export function campaignControls(id, path, show) {
       say("amber", `The budget has just been changed to ${dollars(fresh.daily_budget)}.`);
     }
     campaign = fresh;
-    pause.textContent = fresh.status === "active" ? "Pause" : "Resume";
+    if (unanswered && isStored(...unanswered)) {
+      say("green", "It was saved after all.", unanswered[0]);
+    }
+    pause.textContent = BUTTONS[fresh.status];
     update();
   }
 
   function update() {
-    element.hidden = false;
+    element.hidden = isReader();
     // New text under the cursor would give the user's next keys another meaning.
     if (replacing === null && !hasCursor()) {
       shown = campaign.daily_budget;
@@ -77,6 +88,7 @@ export function campaignControls(id, path, show) {
   /** @type {(tone: string, text: string, confirming?: string) => void} */
   function say(tone, text, confirming) {
     confirmed = confirming ?? null;
+    unanswered = null;
     Object.assign(outcome, { className: `banner ${tone}`, textContent: text, hidden: false });
     if (!outcome.isConnected) {
       sayElsewhere(tone, text);
@@ -88,25 +100,23 @@ export function campaignControls(id, path, show) {
     outcome.hidden = true;
   }
 
-  /** @type {(fields: object, query?: string) => Promise<void>} */
-  const patch = async (fields, query = "") =>
-    show(await call(path + query, { method: "PATCH", body: JSON.stringify(fields) }));
-
   /**
-   * Sets one field, if the campaign is as `seen`. After a refusal only that field need be, so that edits of others can't keep it out.
-   * A node of an earlier release knows only versions, and shows it by giving no `current_status`.
-   * @type {(field: string, value: string, seen: any, refusal?: Refusal) => Promise<void>}
+   * Sets one field, if it is still as shown and, where the edit loosens it, has not been set since. Edits of other fields don't
+   * stand in its way. It is never sent again after a refusal, since the user's later clicks may be what refused it.
+   * @type {(field: string, value: string, loosens: boolean) => Promise<void>}
    */
-  const setField = (field, value, seen, refusal) =>
-    refusal?.problem.current_status
-      ? patch({ [field]: value }, `?if_${field}=${seen[field]}`)
-      : patch({ [field]: value, version: seen.version });
+  async function setField(field, value, loosens) {
+    const fence = positionOf(campaign);
+    const body = JSON.stringify({ [field]: value, version: loosens && !fence ? campaign.version : undefined });
+    const headers = fence ? { "Tamberlane-Fence": fence } : {};
+    show(await call(`${path}?if_${field}=${campaign[field]}`, { method: "PATCH", headers, body }));
+  }
 
   /** @type {(error: Error) => boolean} */
   const isRefused = (error) => error instanceof Refusal && error.status < 500;
 
-  /** `meanwhile` is what may be so until the edit is confirmed. @type {(edit: () => Promise<void>, meanwhile: string) => Promise<void>} */
-  async function send(edit, meanwhile) {
+  /** `meanwhile` is what may be so until the edit is confirmed. @type {(field: string, value: string, edit: (value: any) => Promise<void>, meanwhile: string) => Promise<void>} */
+  async function send(field, value, edit, meanwhile) {
     // Closing the tab would give the edit up, with nowhere to say so.
     const askFirst = (/** @type {Event} */ event) => event.preventDefault();
     addEventListener("beforeunload", askFirst);
@@ -118,9 +128,10 @@ export function campaignControls(id, path, show) {
       UNCONFIRMED_MILLIS,
     );
     try {
-      await edit();
+      await edit(value);
     } catch (error) {
       say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`);
+      unanswered = isRefused(error) ? null : [field, value];
     }
     clearTimeout(warning);
     removeEventListener("beforeunload", askFirst);
@@ -129,33 +140,41 @@ export function campaignControls(id, path, show) {
   }
 
   /** Only another budget stands in its way. A change to anything else, such as the user's own pause, does not. */
-  async function saveBudget() {
-    const wanted = budget.value.trim();
+  async function saveBudget(/** @type {string} */ wanted) {
     if (READS_TWO_WAYS.test(wanted)) {
       const thousands = wanted.replace(".", "");
       say("bad", `Not saved: ${wanted} reads two ways. Type ${thousands} for thousands, or ${wanted}0 for decimals.`);
       return;
     }
-    for (let attempt = 1, refusal; ; attempt++) {
-      if (
-        campaign.daily_budget !== replacing &&
-        ![Number(wanted), unconfirmed].includes(Number(campaign.daily_budget))
-      ) {
-        const theirs = dollars(campaign.daily_budget);
-        say("bad", `Not saved: someone else changed this campaign's budget to ${theirs} while you typed ${wanted}.`);
-        break;
-      }
+    const [from, to] = [Number(campaign.daily_budget), Number(wanted)];
+    const sayOvertaken = () =>
+      say(
+        "bad",
+        `Not saved: someone else changed this campaign's budget to ${dollars(campaign.daily_budget)} while you typed ${wanted}.`,
+      );
+    if (campaign.daily_budget !== replacing && ![to, unconfirmed].includes(from)) {
+      sayOvertaken();
+    } else if (
+      to > STEEP_FACTOR * from &&
+      !confirm(`Raise the daily budget from ${dollars(from)} to ${dollars(to)}?`)
+    ) {
+      say("blue", "Not saved.");
+      return;
+    } else {
       try {
-        await setField("daily_budget", wanted, campaign, refusal);
+        await setField("daily_budget", wanted, to > from);
         say("green", "The budget is saved.", "daily_budget");
-        break;
       } catch (error) {
-        unconfirmed = isRefused(error) ? unconfirmed : Number(wanted);
-        if (error.status !== 412 || attempt === ATTEMPTS) {
+        unconfirmed = isRefused(error) ? unconfirmed : to;
+        if (error.status !== 412) {
           throw error;
         }
-        refusal = error;
         show(await call(path));
+        if (Number(campaign.daily_budget) === from) {
+          say("bad", `Not saved: ${SET_AGAIN}`);
+          return;
+        }
+        sayOvertaken();
       }
     }
     // The user's own Save ends the typing. The field shows what came of it, with no cursor to be misled by.
@@ -164,27 +183,17 @@ export function campaignControls(id, path, show) {
     unconfirmed = null;
   }
 
-  /** Only another status stands in its way. */
   async function saveStatus(/** @type {"active" | "paused"} */ wanted) {
-    const seen = { status: campaign.status, version: campaign.version };
-    for (let attempt = 1, refusal; ; attempt++) {
-      try {
-        await setField("status", wanted, seen, refusal);
-        say("green", wanted === "paused" ? "Paused." : "Resumed.", "status");
-        return;
-      } catch (error) {
-        if (error.status !== 412 || attempt === ATTEMPTS) {
-          throw error;
-        }
-        const status = error.problem.current_status ?? (await call(path)).status;
-        if (status !== seen.status) {
-          say("bad", `Not saved: someone else has ${MADE[status]} this campaign.`);
-          return;
-        }
-        refusal = error;
-        // No edit may keep a pause out, at a node of any release.
-        seen.version = wanted === "paused" ? undefined : error.problem.current_version;
+    const seen = campaign.status;
+    try {
+      await setField("status", wanted, wanted === "active");
+      say("green", wanted === "paused" ? "Paused." : "Resumed.", "status");
+    } catch (error) {
+      if (error.status !== 412) {
+        throw error;
       }
+      const status = error.problem.current_status ?? seen;
+      say("bad", `Not saved: ${status === seen ? SET_AGAIN : `someone else has ${MADE[status]} this campaign.`}`);
     }
   }
 
@@ -199,12 +208,15 @@ export function campaignControls(id, path, show) {
   form.onsubmit = (event) => {
     event.preventDefault();
     if (!save.disabled) {
-      send(saveBudget, "be bidding as before");
+      send("daily_budget", budget.value.trim(), saveBudget, "be bidding as before");
     }
   };
-  pause.onclick = () =>
-    campaign.status === "active"
-      ? send(() => saveStatus("paused"), "be bidding as before")
-      : send(() => saveStatus("active"), `still be ${campaign.status}`);
+  pause.onclick = () => {
+    if (campaign.status === "active") {
+      send("status", "paused", saveStatus, "be bidding as before");
+    } else if (campaign.status === "paused" || confirm(`${id} is archived. Let it bid again?`)) {
+      send("status", "active", saveStatus, `still be ${campaign.status}`);
+    }
+  };
   return { element, outcome, follow };
 }

@@ -14,9 +14,18 @@ export function el(selector, ...children) {
   return fill(element, ...children);
 }
 
-/** @type {(element: HTMLElement, ...children: Child[]) => HTMLElement} */
+/**
+ * The keyboard's focus moves to the new link or button that reads as the old one did.
+ * @type {(element: HTMLElement, ...children: Child[]) => HTMLElement}
+ */
 export function fill(element, ...children) {
+  const focused = element.contains(document.activeElement) && document.activeElement;
   element.replaceChildren(...children.filter(Boolean));
+  if (focused && !focused.isConnected) {
+    [...element.querySelectorAll(focused.tagName)]
+      .find((each) => each.textContent === focused.textContent)
+      ?.focus({ preventScroll: true });
+  }
   return element;
 }
 

@@ -1,5 +1,5 @@
 /** Signs in, picks the page that the address names, and keeps it fresh. */
-import { isSignedIn, Refusal, signIn, signOut } from "./api.js";
+import { isSignedIn, signIn, signOut } from "./api.js";
 import { campaignPage } from "./campaign.js";
 import { campaignsPage } from "./campaigns.js";
 import { fleetPage } from "./fleet.js";
@@ -36,6 +36,7 @@ function show() {
   signInForm.hidden = isSignedIn();
   document.querySelector("nav").hidden = !isSignedIn();
   if (!isSignedIn()) {
+    document.getElementById("notices").replaceChildren();
     tokenField.focus();
     return;
   }
@@ -55,19 +56,27 @@ async function keepFresh(refresh) {
   const mine = visit;
   let answeredAt = performance.now();
   let failed = false;
+  let shownAt = -Infinity;
   const judge = () => {
     const age = performance.now() - answeredAt;
     const overdue = age > refresh.everyMillis + OVERDUE_MILLIS;
+    // A hidden tab asks for nothing, so its old figures are dimmed on its return, but are no trouble yet.
+    const unanswered = overdue && performance.now() - shownAt > refresh.everyMillis + OVERDUE_MILLIS;
     if (mine === visit) {
       refresh.part.classList.toggle("stale", failed || overdue);
       const seconds = Math.round(age / 1000);
       showTrouble(
         refresh.about,
-        overdue && `no news of ${refresh.about} for ${seconds} s, so what is shown may be old`,
+        unanswered && `no news of ${refresh.about} for ${seconds} s, so what is shown may be old`,
       );
     }
   };
   const judging = setInterval(judge, 250);
+  const noteReturn = () => {
+    shownAt = performance.now();
+    judge();
+  };
+  document.addEventListener("visibilitychange", noteReturn);
   while (mine === visit) {
     if (!document.hidden) {
       const error = await report(refresh.run(), refresh);
@@ -78,6 +87,7 @@ async function keepFresh(refresh) {
     await new Promise((resume) => setTimeout(resume, refresh.everyMillis));
   }
   clearInterval(judging);
+  document.removeEventListener("visibilitychange", noteReturn);
 }
 
 /** Resolves to the work's failure, if any. @type {(work: Promise<void>, source?: unknown) => Promise<any>} */
@@ -93,10 +103,7 @@ async function report(work, source = "user") {
       show();
     }
     troubles.delete("user");
-    showTrouble(
-      source,
-      error && (error instanceof Refusal ? error.message : `this node does not answer (${error.message})`),
-    );
+    showTrouble(source, error?.message);
   }
   return error;
 }
