@@ -53,6 +53,7 @@ class SimulationTest {
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",
         "ODD_MIDNIGHT, 30, RESTORES",
+        "LATE_EDITS, 100, EDITS_REFUSED",
         "WINDOWS, 40, EXPIRED_LEASES",
         "OVERLOAD, 3, WINS_SPOOLED",
         "STARVED, 3, WINS_SPOOLED",

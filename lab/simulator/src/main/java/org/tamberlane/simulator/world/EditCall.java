@@ -21,7 +21,7 @@ final class EditCall {
     private static final long POLL_MILLIS = 10;
     private static final long LONGEST_QUEUE_MILLIS = 2_500;
 
-    /** The admin API refuses an edit that loosens anything if its node has stood still for this long. */
+    /** After a stall this long, the admin API gives an edit that has no fence the position from before it. Here it is refused. */
     private static final long STALL_MILLIS = 1_000;
 
     private final Replica replica;
@@ -78,27 +78,28 @@ final class EditCall {
         }
     }
 
-    /** The admin API logs one that changes nothing as a read, but here it would be written. */
+    /** One that seems to change nothing counts too, as the admin API would pin it to what it saw. */
     private boolean mayUndoACut() {
         if (!(command instanceof EditCommand.Edit change)) {
-            return command instanceof EditCommand.Switch turn && !turn.stopped();
+            return command instanceof EditCommand.Switch turn && !turn.stopped() && turn.fence() == null;
         }
-        return change.writes().stream().anyMatch(write -> {
-            CampaignBook book = replica.log
-                    .books()
-                    .state()
-                    .campaignsById()
-                    .get(write.campaign().id());
-            if (book == null) {
-                return false;
-            }
-            Limits sent = Limits.of(write.campaign());
-            Limits stored = Limits.of(book.packed());
-            Merge merge = write.merge();
-            Set<Merge.Part> parts = merge == null ? EnumSet.allOf(Merge.Part.class) : merge.parts();
-            return !Collections.disjoint(sent.looserThan(stored), parts)
-                    || Collections.disjoint(sent.otherThan(stored), parts);
-        });
+        return change.fence() == null
+                && change.writes().stream().anyMatch(write -> {
+                    CampaignBook book = replica.log
+                            .books()
+                            .state()
+                            .campaignsById()
+                            .get(write.campaign().id());
+                    if (book == null) {
+                        return false;
+                    }
+                    Limits sent = Limits.of(write.campaign());
+                    Limits stored = Limits.of(book.packed());
+                    Merge merge = write.merge();
+                    Set<Merge.Part> parts = merge == null ? EnumSet.allOf(Merge.Part.class) : merge.parts();
+                    return !Collections.disjoint(sent.looserThan(stored), parts)
+                            || Collections.disjoint(sent.otherThan(stored), parts);
+                });
     }
 
     /** Without a leader in reach, it tries the other replicas in turn. */

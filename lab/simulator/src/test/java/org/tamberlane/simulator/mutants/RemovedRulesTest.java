@@ -39,6 +39,7 @@ class RemovedRulesTest {
                         NoticeMutants.all(),
                         QuorumMutants.all(),
                         BooksMutants.all(),
+                        FenceMutants.all(),
                         SourceMutants.all())
                 .flatMap(List::stream);
     }

@@ -1,0 +1,153 @@
+package org.tamberlane.simulator.scenario;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Merge.Part;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.simulator.check.FenceChecks;
+import org.tamberlane.simulator.check.Stall;
+import org.tamberlane.simulator.check.Tally.Figure;
+import org.tamberlane.simulator.world.Geography;
+import org.tamberlane.simulator.world.Layout;
+import org.tamberlane.simulator.world.LedgerNode;
+import org.tamberlane.simulator.world.Node;
+import org.tamberlane.simulator.world.ShardLog;
+import org.tamberlane.simulator.world.ShardStore;
+
+/**
+ * Admins read, and their edits arrive up to 20 s later with that reading as their fence, often at several nodes. Meanwhile
+ * ledger nodes freeze and crash, snapshots are taken, and a backup is restored.
+ */
+final class LateEditsScript extends Script {
+    private static final List<String> IDS = List.of("a", "b");
+
+    private final FenceChecks checks = new FenceChecks(tally);
+    private final ShardLog shard = world.shards().getFirst();
+    private long lastKey = 1_000;
+    private int restores;
+
+    LateEditsScript(Setup setup) {
+        super(setup, layout(setup));
+        world.observe(checks);
+    }
+
+    private static Layout layout(Setup setup) {
+        Dice dice = setup.dice();
+        var geography = Geography.random(dice.count(2, 4), 1, setup.biddersOr(1), dice.seed());
+        return new Layout(
+                geography, 1, 50, 50, NOON_MILLIS, new BooksSettings(Duration.ofSeconds(5), Duration.ofHours(1)));
+    }
+
+    @Override
+    void play() {
+        IDS.forEach(id -> operator.put(campaign(id, "2", "100")));
+        awaitBids(IDS, 25_000);
+        editFor(dice.between(5_000, 15_000));
+        ShardStore.Backup backup = shard.store().backup();
+        editFor(dice.between(5_000, 15_000));
+        restore(backup);
+        editFor(30_000);
+        shard.store().rebuild();
+    }
+
+    private void editFor(long millis) {
+        for (long endMillis = scheduler.millis() + millis; scheduler.millis() < endMillis; ) {
+            scheduler.runFor(dice.spread(5, 2_000));
+            checks.compare(shard.books());
+            if (dice.chance(0.1)) {
+                upset(dice.pick(world.ledgers()));
+            }
+            FenceChecks.Reading reading = checks.read(shard.books());
+            Command command = anyCommand(reading.position());
+            checks.sent(command, reading);
+            sendLate(command);
+        }
+    }
+
+    /** A restore forgets keys, so a command has copies only on one side of it. */
+    private void sendLate(Command command) {
+        scheduler.after(dice.spread(1, 20_000), () -> {
+            int restoresAtFirst = restores;
+            for (int copies = dice.count(1, 3); copies > 0; copies--) {
+                LedgerNode node = dice.pick(world.ledgers());
+                scheduler.after(dice.spread(1, 5_000), () -> {
+                    if (node.isRunning() && restores == restoresAtFirst) {
+                        node.submit(0, command, _ -> {});
+                    }
+                });
+            }
+        });
+    }
+
+    private Command anyCommand(EditPosition read) {
+        if (dice.chance(0.2)) {
+            return new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", dice.chance(0.4), ++lastKey)
+                    .withFence(read);
+        }
+        Set<Part> parts = EnumSet.of(anyLimit(), anyLimit());
+        if (dice.chance(0.15)) {
+            return new EditCommand.Reaffirm(read, parts, List.of(0, 1));
+        }
+        Campaign seen = shard.books().reports().campaign(dice.pick(IDS)).orElseThrow();
+        var wanted = new Campaign(
+                seen.offer().withBidCpm(dollars(dice.count(1, 3))),
+                seen.advertiser(),
+                dice.pick(List.of(Campaign.Status.values())),
+                dollars(100 * dice.count(1, 3)),
+                dollars(1_000 * dice.count(1, 3)),
+                dice.pick(List.of(Campaign.Pacing.ASAP, Campaign.Pacing.EVEN)),
+                Campaign.UNVERSIONED);
+        CampaignWrite write = dice.chance(0.2)
+                ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
+                : Merge.write(parts, PackedCampaign.of(seen), PackedCampaign.of(wanted));
+        return new EditCommand.Edit("simulator", List.of(write))
+                .withKey(++lastKey)
+                .withFence(read);
+    }
+
+    private Part anyLimit() {
+        return dice.pick(List.of(Part.STATUS, Part.DAILY_BUDGET, Part.TOTAL_BUDGET, Part.BID_CPM));
+    }
+
+    private static Money dollars(int amount) {
+        return Money.parse(Integer.toString(amount));
+    }
+
+    private void upset(LedgerNode node) {
+        tally.add(Figure.FAULTS, 1);
+        shard.store().capture();
+        if (dice.chance(0.5)) {
+            trace(node + " freezes");
+            node.freeze();
+            scheduler.after(dice.spread(100, 8_000), node::thaw);
+        } else {
+            trace(node + " crashes");
+            node.crash();
+            scheduler.after(dice.spread(100, 3_000), node::start);
+        }
+    }
+
+    private void restore(ShardStore.Backup backup) {
+        trace("everything stops, and the backup is restored");
+        tally.add(Figure.RESTORES, 1);
+        restores++;
+        world.nodes().forEach(Node::crash);
+        shard.restore(backup);
+        checks.restored(shard.books());
+        long lostEpoch = checks.read(shard.books()).position().epoch();
+        world.nodes().forEach(Node::start);
+        if (!scheduler.runUntil(() -> checks.read(shard.books()).position().epoch() != lostEpoch, 25_000)) {
+            throw new Stall("the restore did not commit");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.tamberlane.simulator.mutants;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tamberlane.simulator.mutants.Mutant.Edit;
+import org.tamberlane.simulator.scenario.Scenario;
+
+/** The rules that keep a late write from undoing a newer one. */
+final class FenceMutants {
+    private static final String EDITS = "books/state/CampaignEdits";
+    private static final String ORDER = "books/state/EditOrder";
+    private static final String SWITCHES = "books/state/Switches";
+
+    private FenceMutants() {}
+
+    static List<Mutant> all() {
+        return Stream.of(
+                        new Mutant("a write minds its fence", new Edit(EDITS, "edit.fence() != null", "false")),
+                        new Mutant(
+                                "a write that changes nothing is marked",
+                                new Edit(
+                                        EDITS,
+                                        "book != null && outcome.stored()",
+                                        "book != null && outcome.stored() && outcome.kind() != WriteOutcome.Kind.UNCHANGED")),
+                        new Mutant(
+                                "an import's unchanged rows are marked",
+                                new Edit(EDITS, "marks.set(number, command.parts(), false);", "")),
+                        new Mutant(
+                                "an unchanged row must still be so",
+                                new Edit(EDITS, "&& !marks.changedSince(number, command.seen())", "")),
+                        new Mutant(
+                                "a fence lets a cut through",
+                                new Edit(
+                                        "books/command/Merge",
+                                        "looserThan(Limits.of(before))",
+                                        "otherThan(Limits.of(before))")),
+                        new Mutant(
+                                "a fence guards the other settings",
+                                new Edit("books/command/Merge", "parts.add(Part.REST);", "")),
+                        new Mutant(
+                                "a fence from before a restore is behind everything",
+                                new Edit(ORDER, "|| fence.epoch() != timeline.epochs.tag()", "")),
+                        new Mutant(
+                                "a snapshot keeps the count of edits",
+                                new Edit(ORDER, "count = in.amount();", "in.amount();")),
+                        new Mutant("a start minds its fence", new Edit(SWITCHES, "fence != null", "false")))
+                .map(mutant -> mutant.in(Scenario.LATE_EDITS))
+                .toList();
+    }
+}
