@@ -100,16 +100,10 @@ final class BooksMutants {
                         new Edit("books/state/CampaignTable", "|| book.terms.bidNanoUsd() != before.bidNanoUsd()", "")),
                 new Mutant(
                         "an edit counts once",
-                        new Edit(
-                                "books/state/EditHandler",
-                                "recentEdits.once(edit.key(),",
-                                "recentEdits.once(EditCommand.NO_KEY,")),
+                        new Edit("books/state/EditHandler", "recentEdits.once(edit.key(),", "recentEdits.once(0,")),
                 new Mutant(
                         "a turn of the stop switch counts once",
-                        new Edit(
-                                "books/state/Switches",
-                                "recentEdits.once(flip.key(),",
-                                "recentEdits.once(EditCommand.NO_KEY,")),
+                        new Edit("books/state/Switches", "recentEdits.once(flip.key(),", "recentEdits.once(0,")),
                 new Mutant(
                         "a patch sets only what it names",
                         new Edit("books/command/Merge", "parts.contains(Part.DAILY_BUDGET) ? ours : theirs", "ours")),
