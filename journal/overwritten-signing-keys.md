@@ -1,5 +1,7 @@
 # An overwritten signing key
 
+This design has been replaced by [pinned keys](pinned-signing-keys.md).
+
 ## The problem
 
 A token names its key by id. If a key's file is overwritten, the wins of earlier bids get 403, and the exchange still bills them.

@@ -2,6 +2,8 @@
 
 How a win is corrected, and what money waits for that, is now in [wins whose price can still change](correctable-wins.md).
 
+The search of the win log has since given way to [unverified lines](unverified-wins.md).
+
 ## The problem
 
 The ledger tells repeats by bitmaps, which it drops at the horizon. A bidder that was cut off for longer forwarded its spool, got "gone" for every win, and deleted it.

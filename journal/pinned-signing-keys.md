@@ -1,0 +1,34 @@
+# Pinning signing keys
+
+## The problem
+
+A token names its key by id, so a bidder with another value under that id answers real wins with 403, and the exchange still bills them.
+[The first fix](overwritten-signing-keys.md) kept fingerprints in each bidder's data folder. The second added an exchange of them through the brokers, for bidders on fresh disks.
+Together they took 395 lines and left two holes. A fresh bidder that reached no informed broker within 5 s served with the wrong key, and `config check` saw the fault only if the bidder's folder lay under `data_dir`.
+Both holes have one cause: the truth about a key lived in the running fleet, and the check had to go and find it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A `fingerprint` field beside each key's id in the fleet file | This was the plan, and was dropped on reading `FleetReader`. 0.2.0-beta.2 refuses unknown settings, so a pinned file would keep old nodes from restarting during an upgrade, and from going back. `config keygen` would also have to edit a user's YAML, which a template then overwrites. |
+| The fingerprint beside the key's own file | It travels with the wrong key, and so proves nothing. |
+| An optional fingerprint | It leaves the holes open for whoever omits it. |
+| **A file of fingerprints beside the fleet file** | Chosen. Old nodes ignore it, `config keygen` owns it, and it works as a lock file does. |
+
+Only the last was built.
+
+A separate file can be left behind, which a field can't. Two rules cover that. A bidder refuses a key that has no fingerprint. And where the fleet already has an authority but no fingerprints,
+`config keygen` refuses to make the key that signs, since that is how a second value came to exist in `keys_new_region_passes_wrong_key`.
+
+## The upgrade
+
+`config keygen` writes the file from the keys in use. Until it reaches a bidder, that bidder may start with the values that 0.2.0-beta.2 noted in its folder, so a fleet rolls with no change to its files.
+A bidder of that release on a fresh disk waits for a broker's answer about keys before it bids. `OldKeyQuestions` gives it an empty one, and can go with the next release.
+
+## What it costs and leaves
+
+There is one more file to copy to bidders. A fresh bidder no longer waits up to 5 s for silent brokers, and each bid request has one check less.
+Two machines with different files of fingerprints still disagree, as two with different fleet files do. That is an operator's error, which no node can settle.
+
+`SettingsCheckTest.configCheckRefusesAnOverwrittenKeyWithNoDataFolderAtHand` and `ConfigCommandTest.keygenNeverGivesAnIdInUseAnotherValue` have the two holes.
