@@ -20,8 +20,8 @@ Promise 4 says that the money must return in the second run, so it returns in th
 
 ## An exchange that bills for wins it never told of
 
-A lost auction sends no notice either. So a bid that won in silence and one that lost give the fleet exactly the same input, and about 99 of 100 bids lose.
-A ledger that held their money would stop each campaign after a hundredth of its budget. One that frees it lets the silent wins be billed on top.
+A lost auction sends no notice either. So a bid that won in silence and one that lost give the fleet exactly the same input, and most bids lose.
+A ledger that held their money would stop a campaign that wins 1% after a hundredth of its budget. One that frees it lets the silent wins be billed on top.
 
 Only statistics can tell. When all of a region's notices stop, [the rule on silent exchanges](silent-exchanges.md) cuts its bids to 1%. When only some stop, the win rate falls, as it does when a rival raises its price,
 and no threshold tells those apart without throttling healthy exchanges. The one witness is the exchange's bill, which can be matched with the win log by `bid_id`. `money_some_notices_stop` shows the case.
