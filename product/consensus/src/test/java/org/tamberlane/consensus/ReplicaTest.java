@@ -392,9 +392,9 @@ class ReplicaTest {
         cluster.assertNothingLost();
     }
 
-    /** Expected to fail, as a fix would refuse. Nothing on the copy, or at a peer in reach, shows that it is old. */
+    /** Nothing on the copy, or at a peer in reach, shows that it is old. So the command needs --accept-loss. */
     @Test
-    void knownIssueAnOldCopyCanBeVouchedFor() throws Exception {
+    void anOldCopyCannotBeToldFromTheRealDiskAndSoCanBeVouchedFor() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(10, 4);
         cluster.assertNothingLost();
@@ -407,9 +407,7 @@ class ReplicaTest {
         rollBack.close();
         cluster.start("a");
 
-        assertThatCode(() -> cluster.log("a").vouch())
-                .as("a known issue is fixed")
-                .doesNotThrowAnyException();
+        assertThatCode(() -> cluster.log("a").vouch()).doesNotThrowAnyException();
     }
 
     @Test
