@@ -329,6 +329,16 @@ class CsvTest {
     }
 
     @Test
+    void jsonThatIsNotOneCampaignALineIsRefusedByName() {
+        for (String text : List.of("[\n {\"id\": \"a\"}\n]", "[{\"id\": \"a\"}]", "\n{\n \"id\": \"a\"\n}")) {
+            var file = new ByteArrayInputStream(text.getBytes(UTF_8));
+            assertThatExceptionOfType(UnreadableFileException.class)
+                    .isThrownBy(() -> CampaignFile.JSON_LINES.read(file, _ -> false, _ -> {}))
+                    .withMessageContaining("a line of its own");
+        }
+    }
+
+    @Test
     void rowsAreNumberedAsASpreadsheetShowsThem() throws IOException {
         List<Row> rows = rows("Title\n\nid,Countries\na,\"USA\nGBR\"\n\nb,USA\n");
         assertThat(rows).extracting(Row::number).containsExactly(4, 6);
