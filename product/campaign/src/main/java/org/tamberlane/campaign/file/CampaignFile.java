@@ -67,7 +67,8 @@ public enum CampaignFile {
         for (String line = text.readLine(); line != null; line = text.readLine(), number++) {
             meter.endRow();
             if (rows.isEmpty() && (line.strip().startsWith("[") || line.strip().equals("{"))) {
-                throw new UnreadableFileException("the file is a JSON list, or JSON that is spread over lines; put each campaign on a line of its own, as jq -c does");
+                throw new UnreadableFileException(
+                        "the file is a JSON list, or JSON that is spread over lines; put each campaign on a line of its own, as jq -c does");
             }
             if (!line.isBlank()) {
                 rows.add(new Line(number, line.getBytes(UTF_8)));
