@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
 import org.tamberlane.admin.console.ConsoleRoutes;
@@ -80,9 +81,10 @@ public final class AdminApi implements WebServer.Handler {
         switches = new StopSwitches(shards);
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board);
+        var gates = BulkGate.forEach(shards);
         routes = Stream.of(
-                        new CampaignRoutes(shards, stalls).routes(),
-                        new BulkRoutes(shards, stalls).routes(),
+                        new CampaignRoutes(shards, stalls, gates).routes(),
+                        new BulkRoutes(shards, stalls, gates).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),

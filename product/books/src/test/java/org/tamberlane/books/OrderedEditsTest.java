@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,8 @@ import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
+import org.tamberlane.books.command.Upload;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
 
@@ -54,6 +57,32 @@ class OrderedEditsTest {
                 .allMatch(outcome -> outcome.stored() && outcome.campaign() == null);
         assertThat(((Result.Edited) story.apply(new EditCommand.Edit("dana", List.of(cut)))).outcomes())
                 .allMatch(outcome -> outcome.campaign() != null);
+    }
+
+    @Test
+    void piecesOutlastASnapshotAndMustMakeUpTheirWritesCampaign() throws IOException {
+        var story = new Story(10);
+        CampaignWrite raise = RAISE.writes().getFirst();
+        byte[] bytes = CampaignCodec.encode(raise.campaign());
+        byte[] other = CampaignCodec.encode(PackedCampaign.of(Story.campaign(800)));
+        story.apply(new EditCommand.Piece(1, 10, Arrays.copyOfRange(bytes, 10, bytes.length)));
+        story.apply(new EditCommand.Piece(2, 0, other));
+        story.apply(new EditCommand.Piece(3, 0, Arrays.copyOf(bytes, 10)));
+        story.apply(new EditCommand.Piece(4, 0, Arrays.copyOf(bytes, 10)));
+        var snapshot = new ByteArrayOutputStream();
+        story.books.capture().writeTo(snapshot);
+        story.books = Books.read(new ByteArrayInputStream(snapshot.toByteArray()), story.history);
+        story.apply(new EditCommand.Piece(1, 0, Arrays.copyOf(bytes, 10)));
+
+        for (Upload wrong : List.of(
+                new Upload(2, other.length), new Upload(3, bytes.length), new Upload(4, 10), new Upload(5, 1))) {
+            story.apply(new EditCommand.Edit("dana", List.of(raise.after(wrong))));
+            assertThat(dailyDollars(story)).isEqualTo(10);
+        }
+        story.apply(new EditCommand.Edit("dana", List.of(raise.after(new Upload(1, bytes.length)))));
+
+        assertThat(story.books.reports().packedCampaign(Story.ID).orElseThrow().sameSettings(raise.campaign()))
+                .isTrue();
     }
 
     @Test

@@ -47,7 +47,7 @@ final class BulkCommit {
     private static final int MOST_IN_FLIGHT = 12;
 
     private final Shards shards;
-    private final Map<Shard, BulkGate> gates;
+
     private final Writer writer;
     private final IntConsumer onProgress;
     private final Tally tally = new Tally();
@@ -55,9 +55,9 @@ final class BulkCommit {
     private volatile boolean wasFenced;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(Shards shards, Map<Shard, BulkGate> gates, Writer writer, IntConsumer onProgress) {
+    BulkCommit(Shards shards, Writer writer, IntConsumer onProgress) {
         this.shards = shards;
-        this.gates = gates;
+
         this.writer = writer;
         this.onProgress = onProgress;
     }
@@ -72,8 +72,8 @@ final class BulkCommit {
         try (var flight = new Flight(overtaken)) {
             if (isFirstRound && isRepeatable(plan)) {
                 byShard(plan)
-                        .forEach((shard, rows) ->
-                                flight.add(MOST_IN_FLIGHT, () -> commitBatch(shard, List.copyOf(rows), keyOf(rows))));
+                        .forEach((shard, rows) -> flight.add(
+                                MOST_IN_FLIGHT, () -> commitBatch(shard, List.copyOf(rows), keyOf(rows), false)));
             } else {
                 commitByKind(plan, flight);
             }
@@ -162,22 +162,25 @@ final class BulkCommit {
         while (!waiting.isEmpty()) {
             Map.Entry<Shard, Queue<Planned>> next = waiting.pollFirstEntry();
             Shard shard = next.getKey();
-            BulkGate gate = Objects.requireNonNull(gates.get(shard));
+            BulkGate gate = writer.gate(shard);
             var batch = new Batch(next.getValue(), gate.batchBytes());
             if (!next.getValue().isEmpty()) {
                 waiting.putLast(shard, next.getValue());
             }
             flight.awaitFewerThan(batch.mostInFlight());
-            gate.enter(batch.bytes);
+            boolean inPieces = batch.rows.size() == 1 && writer.needsPieces(shard, batch.bytes);
+            // Pieces pass the gate one by one.
+            int bytes = inPieces ? 0 : batch.bytes;
+            gate.enter(bytes);
             flight.add(batch.mostInFlight(), () -> {
                 try {
                     if (writer.fence().hasCallerLeft()) {
                         throw new UnavailableException(
                                 "the caller has closed its connection, so the edit was given up");
                     }
-                    return commitBatch(shard, batch.rows, EditKeys.fresh());
+                    return commitBatch(shard, batch.rows, EditKeys.fresh(), inPieces);
                 } finally {
-                    gate.leave(batch.bytes);
+                    gate.leave(bytes);
                 }
             });
         }
@@ -191,9 +194,9 @@ final class BulkCommit {
                         Collectors.toCollection(ArrayDeque::new)));
     }
 
-    private List<Row> commitBatch(Shard shard, List<Planned> rows, long key) {
+    private List<Row> commitBatch(Shard shard, List<Planned> rows, long key, boolean inPieces) {
         List<Change> changes = rows.stream().map(Planned::takeChange).toList();
-        return count(rows, writer.commit(shard, shard::submit, changes, key, !isFirstRound));
+        return count(rows, writer.commit(shard, shard::submit, changes, key, !isFirstRound, inPieces));
     }
 
     /** Returns those that were not stored. */

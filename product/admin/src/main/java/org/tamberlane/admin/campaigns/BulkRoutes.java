@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +39,10 @@ public final class BulkRoutes {
     private final Stalls stalls;
     private final Map<Shard, BulkGate> gates;
 
-    public BulkRoutes(Shards shards, Stalls stalls) {
+    public BulkRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> gates) {
         this.stalls = stalls;
         this.shards = shards;
-        gates = shards.all().stream().collect(Collectors.toMap(shard -> shard, BulkGate::new));
+        this.gates = gates;
     }
 
     public List<Route> routes() {
@@ -66,7 +65,8 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(call, new Fence(call, stalls), call.query().flag("refuse_steep_raises"));
+        var writer =
+                new Writer(call, new Fence(call, stalls), gates, call.query().flag("refuse_steep_raises"));
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         // Before the file is read, so that a refusal is quick.
@@ -122,7 +122,7 @@ public final class BulkRoutes {
     }
 
     private ObjectNode commit(Call call, BulkPlan planner, Writer writer, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(shards, gates, writer, onProgress);
+        var commit = new BulkCommit(shards, writer, onProgress);
         try {
             List<Row> overtaken = commit.commit(plan);
             long start = System.nanoTime();

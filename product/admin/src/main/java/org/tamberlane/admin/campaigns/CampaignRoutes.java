@@ -3,6 +3,7 @@ package org.tamberlane.admin.campaigns;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -25,7 +26,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.meaning.Flaws;
 
 /** Reads campaigns, and writes them one at a time. */
-public record CampaignRoutes(Shards shards, Stalls stalls) {
+public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> gates) {
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 10_000;
     private static final int COPIES_TO_COMMIT = 4;
@@ -52,7 +53,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls) {
     }
 
     private void write(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(call, new Fence(call, stalls), false);
+        var writer = new Writer(call, new Fence(call, stalls), gates, false);
         Shard shard = shards.of(call.id());
         if (call.query().flag("dry_run")) {
             var plan = planner(call, mode, call.json());

@@ -97,7 +97,13 @@ final class Editor implements Call.Arrival, AutoCloseable {
                 change = plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
             }
             requireRoom(shard, change.growth());
-            WriteOutcome outcome = writer.commit(shard, held()::submit, List.of(change), key, overtaken)
+            WriteOutcome outcome = writer.commit(
+                            shard,
+                            held()::submit,
+                            List.of(change),
+                            key,
+                            overtaken,
+                            writer.needsPieces(shard, change.bytes()))
                     .getFirst();
             if (outcome.stored()) {
                 return written(change, outcome);

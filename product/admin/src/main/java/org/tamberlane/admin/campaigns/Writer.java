@@ -1,6 +1,8 @@
 package org.tamberlane.admin.campaigns;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.http.Call;
@@ -15,19 +17,34 @@ import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.escrow.wire.Format;
 
 /** Takes one call's changes to the log, under its fence. */
-record Writer(Call call, Fence fence, boolean refusesSteep) {
+record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
+    BulkGate gate(Shard shard) {
+        return Objects.requireNonNull(gates.get(shard));
+    }
+
+    /** Whether a campaign of this size must go ahead of its write. Only the formats that have fences take pieces. */
+    boolean needsPieces(Shard shard, int bytes) {
+        return fence.isEnforced() && !gate(shard).takesWhole(bytes);
+    }
+
     /**
      * Returns an outcome for each change.
      *
      * @param overtaken the books have refused them once, for another write that came between
      */
     List<WriteOutcome> commit(
-            Shard shard, Function<Command, Result> submit, List<Change> changes, long key, boolean overtaken) {
+            Shard shard,
+            Function<Command, Result> submit,
+            List<Change> changes,
+            long key,
+            boolean overtaken,
+            boolean inPieces) {
         boolean yields = !fence.isEnforced() && yieldsForWantOfFences(changes, overtaken);
         boolean hasGuards = fence.isEnforced()
                 || shard.read(books -> books.state().timeline().format()) >= Format.ORDERED_EDITS;
         List<CampaignWrite> writes = changes.stream()
                 .map(change -> hasGuards ? change.guarded(refusesSteep, yields) : change.write())
+                .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
         return outcomes(
                 shard,

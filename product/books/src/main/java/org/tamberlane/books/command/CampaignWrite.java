@@ -13,18 +13,20 @@ import org.tamberlane.campaign.codec.PackedCampaign;
  * Stores a whole campaign, provided that it has not changed since it was read, or merges parts of one. The ledger assigns the version.
  *
  * @param basedOnVersion the version that was read, {@link #ABSENT} or {@link #ANY_VERSION}
+ * @param upload holds the campaign, of which the write then has only the outline
  */
 public record CampaignWrite(
         PackedCampaign campaign,
         long basedOnVersion,
         @Nullable Merge merge,
-        @Nullable Guard guard) {
+        @Nullable Guard guard,
+        @Nullable Upload upload) {
     public static final long ABSENT = 0;
     public static final long ANY_VERSION = -1;
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
 
     public CampaignWrite(PackedCampaign campaign, long basedOnVersion, @Nullable Merge merge) {
-        this(campaign, basedOnVersion, merge, null);
+        this(campaign, basedOnVersion, merge, null, null);
     }
 
     public CampaignWrite(PackedCampaign campaign, long basedOnVersion) {
@@ -50,7 +52,12 @@ public record CampaignWrite(
     }
 
     public CampaignWrite with(Guard newGuard) {
-        return new CampaignWrite(campaign, basedOnVersion, merge, newGuard);
+        return new CampaignWrite(campaign, basedOnVersion, merge, newGuard, upload);
+    }
+
+    /** The same write, once its campaign has been uploaded. */
+    public CampaignWrite after(Upload done) {
+        return new CampaignWrite(PackedCampaign.of(campaign.outline()), basedOnVersion, merge, guard, done);
     }
 
     /** The parts that it sets, even if to the values that they have. */

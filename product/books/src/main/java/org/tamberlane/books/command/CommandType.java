@@ -26,7 +26,8 @@ public enum CommandType {
     REAFFIRM,
     FOUND,
     STATE_BUDGETS,
-    CHARGE_WRITE_OFFS;
+    CHARGE_WRITE_OFFS,
+    PIECE;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -37,6 +38,7 @@ public enum CommandType {
             case RENEW -> LeaseCommand.Renew.read(in, format);
             case SETTLE -> NoticeCommand.Settle.read(in);
             case EDIT -> EditCommand.Edit.read(in, format);
+            case PIECE -> EditCommand.Piece.read(in);
             case REAFFIRM -> EditCommand.Reaffirm.read(in);
             case SWITCH -> EditCommand.Switch.read(in);
             case RESTORE -> EpochCommand.Restore.read(in);

@@ -87,6 +87,9 @@ public sealed interface EditCommand extends Command {
             if (out.has(Format.ORDERED_EDITS)) {
                 out.optional(write.guard(), Guard::write);
             }
+            if (out.has(Format.FENCED_EDITS)) {
+                out.optional(write.upload(), Upload::write);
+            }
         }
 
         private static CampaignWrite readCampaign(WireReader in) {
@@ -94,7 +97,25 @@ public sealed interface EditCommand extends Command {
                     CampaignCodec.decodeCampaign(in.bytes()),
                     in.number(),
                     in.more() ? in.optional(Merge::read) : null,
-                    in.more() ? in.optional(Guard::read) : null);
+                    in.more() ? in.optional(Guard::read) : null,
+                    in.more() ? in.optional(Upload::read) : null);
+        }
+    }
+
+    /** Some bytes of a campaign that would keep the log's links from all else if it went in one entry. See {@link Upload}. */
+    record Piece(long upload, int offset, byte[] bytes) implements EditCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.PIECE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(upload).number(offset).bytes(bytes);
+        }
+
+        public static Piece read(WireReader in) {
+            return new Piece(in.number(), in.index(), in.bytes());
         }
     }
 

@@ -12,14 +12,20 @@ import org.tamberlane.books.released.UnfencedEdits;
 import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
-record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order, Marks marks) {
+record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order, Marks marks, Uploads uploads) {
     Result apply(EditCommand.Edit edit) {
         if (UnfencedEdits.isLate(edit, timeline.format(), timeline.ledgerMillis())) {
             return new Result.Late(timeline.ledgerMillis());
         }
         campaigns.zones.learn(edit.zones());
         List<WriteOutcome> written = new ArrayList<>();
-        edit.writes().forEach(write -> written.add(marked(write, write(edit, write))));
+        for (CampaignWrite logged : edit.writes()) {
+            CampaignWrite write = uploads.complete(logged);
+            written.add(
+                    write == null
+                            ? new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT)
+                            : marked(write, write(edit, write)));
+        }
         if (written.size() > 1) {
             // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
             written.replaceAll(outcome -> outcome.with(null));

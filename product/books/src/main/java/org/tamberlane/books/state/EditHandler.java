@@ -13,6 +13,7 @@ final class EditHandler {
     private final Outcomes outcomes;
     private final Switches switches;
     private final RecentEdits recentEdits;
+    private final Uploads uploads;
     private final CampaignEdits edits;
 
     EditHandler(ShardState state) {
@@ -20,13 +21,19 @@ final class EditHandler {
         outcomes = state.outcomes;
         switches = state.switches;
         recentEdits = state.recentEdits;
-        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks);
+        uploads = state.uploads;
+        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads);
     }
 
     Result apply(EditCommand command, WinSink winLog) {
+        uploads.forgetIdle();
         return switch (command) {
             case EditCommand.Edit edit ->
                 recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
+            case EditCommand.Piece piece -> {
+                uploads.add(piece);
+                yield Result.DONE;
+            }
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
             case EditCommand.CopyTurns copy -> switches.copy(copy.turns());

@@ -58,6 +58,7 @@ public final class ShardState {
     final Epochs epochs = timeline.epochs;
     final EditOrder editOrder = new EditOrder(timeline);
     final Marks campaignMarks = new Marks(editOrder);
+    final Uploads uploads = new Uploads(timeline);
     final Switches switches = new Switches(timeline, recentEdits, editOrder);
 
     public ShardState(HistoryLog historyLog) {

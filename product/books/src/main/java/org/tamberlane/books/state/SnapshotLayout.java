@@ -58,7 +58,7 @@ public final class SnapshotLayout {
         if (state.editOrder.isKept()) {
             state.editOrder.write(header);
             state.switches.writeMarks(header);
-            header.number(state.campaignMarks.addPagesTo(pages));
+            header.number(state.campaignMarks.addPagesTo(pages)).number(state.uploads.addPagesTo(pages));
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             header.number(state.epochs.upgradeMark);
@@ -133,6 +133,7 @@ public final class SnapshotLayout {
             state.editOrder.read(header);
             state.switches.readMarks(header);
             state.campaignMarks.read(snapshot, header.index());
+            state.uploads.read(snapshot, header.index());
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             state.epochs.upgradeMark = header.amount();
