@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""B5, A1, "Requests that are given up": a resume whose sender has left does not undo a later, confirmed pause.
+"""B5, A1: a resume whose sender has left does not undo a later, confirmed pause.
 
 The leader of a ledger in four regions freezes. A user resumes a paused campaign, gives up after 0.3 s and closes the
 connection. To be safe they then pause it at another node, and get 200. It must stay paused.
 With --raft-cut the Raft ports are cut for 9 s instead, and the user waits 3 s. With --control the ledger has no fault.
-With --budget the edit that is given up cuts $100 to $50, and the confirmed one raises it to $500.
+With --budget the edit that is given up raises $100 to $500, and the confirmed one cuts it to $50.
 """
 
 import re
@@ -22,7 +22,7 @@ from lib.fixtures import campaign
 
 RAFT_CUT = "--raft-cut" in sys.argv
 FIELD, AT_FIRST, GIVEN_UP, CONFIRMED = (
-    ("daily_budget", "100.00", "50.00", "500.00")
+    ("daily_budget", "100.00", "500.00", "50.00")
     if "--budget" in sys.argv
     else ("status", "paused", "active", "paused")
 )

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""B5, "Requests that are given up": edits that waited at a frozen node don't undo those that were confirmed since.
+"""B5: edits that waited at a frozen node loosen nothing that was confirmed since.
 
-Probes and polls have queued at a frozen follower's port. Behind them wait a stop and a cut whose senders have closed
-their connections, and a raise whose connection is still open, as behind a proxy. The user then makes the opposite
-edits at the leader, and the follower wakes. With --control nothing is queued ahead of the edits.
+Probes and polls have queued at a frozen follower's port. Behind them wait a start and a resume whose senders have
+closed their connections, and a raise whose connection is still open, as behind a proxy. The user then makes the
+opposite edits at the leader, and the follower wakes. With --control nothing is queued ahead of the edits.
 """
 
 import json
@@ -30,21 +30,20 @@ def send(cluster: Cluster, node: Node, method: str, path: str, body: Json | None
 
 def one_round(cluster: Cluster) -> list[str]:
     """Returns the confirmed edits that were undone."""
-    cluster.create([campaign("cut", "100"), campaign("raised", "100")])
+    cluster.create([campaign("cut", "100"), campaign("paused", "100")])
     leader = leader_of(cluster)
     follower = next(node for node in cluster.ledgers if node.name != leader.name)
     time.sleep(1)
     with follower.frozen():
         for _ in range(0 if CONTROL else QUEUED):
             send(cluster, follower, "GET", "/v1/nodes").close()
-        send(cluster, follower, "PUT", "/v1/bidding", {"enabled": False}).close()
-        send(cluster, follower, "PATCH", "/v1/campaigns/raised", {"daily_budget": "50"}).close()
+        send(cluster, follower, "PUT", "/v1/bidding", {"enabled": True}).close()
+        send(cluster, follower, "PATCH", "/v1/campaigns/paused", {"status": "active"}).close()
         kept_open = send(cluster, follower, "PATCH", "/v1/campaigns/cut", {"daily_budget": "900"})
         time.sleep(3)
         for edit in (
             ("PUT", "/v1/bidding", {"enabled": False}),
-            ("PUT", "/v1/bidding", {"enabled": True}),
-            ("PATCH", "/v1/campaigns/raised", {"daily_budget": "500"}),
+            ("PATCH", "/v1/campaigns/paused", {"status": "paused"}),
             ("PATCH", "/v1/campaigns/cut", {"daily_budget": "5"}),
         ):
             answer = call(cluster, leader, *edit)
@@ -52,11 +51,11 @@ def one_round(cluster: Cluster) -> list[str]:
         time.sleep(2)
     with kept_open:
         time.sleep(6)
-    cut, raised = (stored(cluster, name)["daily_budget"] for name in ("cut", "raised"))
+    cut = stored(cluster, "cut")["daily_budget"]
     outcomes = {
         f"a cut to $5 became ${cut}": cut != "5.00",
-        f"a raise to $500 became ${raised}": raised != "500.00",
-        "a start became a stop of the whole fleet": not cluster.api("GET", "/v1/bidding").json()["enabled"],
+        "a pause became a resume": stored(cluster, "paused")["status"] != "paused",
+        "a stop of the whole fleet became a start": cluster.api("GET", "/v1/bidding").json()["enabled"],
     }
     return [text for text, undone in outcomes.items() if undone]
 

@@ -3,11 +3,13 @@
 
 Each link between the three ledger nodes carries 0.2 MB a second. 5.6 MB of campaigns are imported in eight calls at
 once (or IMPORTS), and 8 s later another campaign is paused. With --control the same campaigns go in one call.
+With --everywhere the calls go to all three nodes, and with --large two campaigns of 2 MB take their place.
 """
 
 import asyncio
 import base64
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -39,6 +41,11 @@ class SlowNetwork(Network):
         writer.close()
 
 
+def large(number: int) -> dict:
+    ads = [banner(id=f"ad{ad}", markup=f"<p>{base64.b32encode(os.urandom(31_000)).decode()}</p>") for ad in range(40)]
+    return campaign(f"c{number}", creatives=ads)
+
+
 def with_markup(number: int) -> dict:
     return campaign(f"c{number}", creatives=[banner(markup=f"<p>{base64.b32encode(os.urandom(2000)).decode()}</p>")])
 
@@ -54,10 +61,13 @@ def check() -> str:
         headers = {"Authorization": f"Bearer {cluster.settings['admin_token']}", "Content-Type": NDJSON}
         rows = [with_markup(number) for number in range(CAMPAIGNS)]
         files = [json_lines(rows[first::IMPORTS]) for first in range(IMPORTS)]
+        if "--large" in sys.argv:
+            files = [json_lines([large(number)]) for number in range(2)]
+        nodes = cluster.ledgers if "--everywhere" in sys.argv else [leader]
         network.is_slow, pause = True, None
         with ThreadPoolExecutor(IMPORTS + 1) as pool:
-            url = leader.admin_url + "/v1/campaigns"
-            imports = [pool.submit(cluster.client.call, "POST", url, file, headers) for file in files]
+            urls = [node.admin_url + "/v1/campaigns" for node in nodes] * IMPORTS
+            imports = [pool.submit(cluster.client.call, "POST", url, file, headers) for url, file in zip(urls, files)]
             began = last = time.monotonic()
             gap = (0.0, 0.0)
             while (now := time.monotonic()) < began + WATCH_S:
@@ -71,8 +81,10 @@ def check() -> str:
             f"another campaign made no bid for {gap[0]:.1f} s, from {gap[1]:.1f} s;"
             f" the pause got {call.status} in {call.answered - call.sent:.1f} s;"
             f" the imports got {[each.result().status for each in imports]}"
+            f" in {max(each.result().answered for each in imports) - imports[0].result().sent:.1f} s"
         )
-        require(gap[0] < 4 and call.status == 200, figure)
+        require(gap[0] < 4 and call.status == 200 and call.answered - call.sent < 4, figure)
+        require(all(each.result().status == 200 for each in imports), figure)
         return figure
 
 
